@@ -14,7 +14,7 @@ Successful additions commute for the search for a cycle, whatever their signs.
 
 `races/bounds.rs` computes how far each job approaches each bound, and what it finally adds. It then runs every job that the headroom and the gains of earlier jobs allow.
 If one remains, no order exists, and the call aborts with `unawaited_call`. The first pass assumes the least headroom for which the executed additions succeed, because a commit
-can apply them to any such value. Only if that fails does the call read the counters and decide on their values.
+can apply them to any such value. If that fails, the commit [requires more headroom](bounds-check-reads-counters.md), and only without that does the call read the counters.
 
 Making additions of opposite signs conflict was rejected: it aborts jobs that each deposit and then pay a fee, for which a `Counter` is the documented remedy.
 
@@ -24,5 +24,5 @@ Making additions of opposite signs conflict was rejected: it aborts jobs that ea
 
 ## Costs and limits
 
-- A call in which one job's addition may rely on another's reads that counter, and so conflicts with concurrent transactions that add to it.
+- A call in which one job's addition may rely on another's reads that counter if it is near a bound, and so conflicts with concurrent transactions that add to it.
 - The exact question is NP-hard. The check ignores net losses and the order that other conflicts demand, so it can miss a case. The bounds hold at each executed step regardless.

@@ -179,6 +179,17 @@ impl Runner<'_> {
         }
     }
 
+    /// Makes it a condition of the commit that `delta` could be added, without reading or changing the count.
+    /// Returns false if that does not hold, or if the count is not stored.
+    pub(super) fn require_addable(&self, attachment: &Attachment, delta: i64) -> bool {
+        let Some(name) = &*attachment.field.borrow() else { return false };
+        let add_delta =
+            |delta, bounds| self.turn().add_to_cell(&attachment.owner.row, &name.counter_column, delta, bounds);
+        let bounds = attachment.descriptor.get_bounds();
+        // The inverse fails only for a stored value outside the bounds. That failure is a read, so no bounds are needed.
+        add_delta(delta, bounds).is_ok() && add_delta(-delta, bounds).or_else(|_| add_delta(-delta, None)).is_ok()
+    }
+
     fn check_bounds(&self, attachment: &Attachment, value: i64) -> JsResult<()> {
         match attachment.descriptor.get_bounds() {
             Some(Bounds { min, max }) if !(min..=max).contains(&value) => Err(self.fail_on_bounds(attachment, value)),

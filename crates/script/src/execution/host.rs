@@ -177,9 +177,9 @@ impl Host for Runner<'_> {
             .map_or(0, |frame| self.races.start_generator_step(frame, parent, generator))
     }
 
-    fn track_result(&self, source: u32, receiver: u32) {
+    fn track_result(&self, source: u32, receiver: u32, uses_result: bool) {
         if let Some(frame) = &*self.current_frame.borrow() {
-            self.races.record_dependency(frame, source, receiver);
+            self.races.record_dependency(frame, source, receiver, uses_result);
         }
     }
 

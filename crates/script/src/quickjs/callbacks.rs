@@ -68,8 +68,8 @@ pub trait Host {
         0
     }
 
-    /// Reports that `receiver` gets the result of `source`. Each is the id of a strand or of a relay.
-    fn track_result(&self, _source: u32, _receiver: u32) {}
+    /// Reports that `receiver` has waited for `source`. Each is the id of a strand or of a relay.
+    fn track_result(&self, _source: u32, _receiver: u32, _uses_result: bool) {}
 
     /// Returns the strand in which the following code runs.
     fn track_strand(&self, _event: StrandEvent, _strand: u32) -> u32 {

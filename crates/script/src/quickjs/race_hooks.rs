@@ -12,6 +12,7 @@ const STRAND_FORK_AWAITED: c_int = 1;
 const STRAND_ENTER: c_int = 2;
 const STRAND_FORK_STEP: c_int = 4;
 const STRAND_RECEIVE: c_int = 5;
+const STRAND_WAIT: c_int = 6;
 
 type StrandHook = unsafe extern "C" fn(*mut qjs::JSContext, c_int, u32, qjs::JSValue) -> u32;
 type AccessHook = unsafe extern "C" fn(*mut qjs::JSContext, qjs::JSValue, qjs::JSAtom, qjs::JSValue, c_int);
@@ -83,9 +84,9 @@ unsafe extern "C" fn track_strand(
         Ok(match event {
             STRAND_FORK | STRAND_FORK_AWAITED => host.start_strand(strand, &function, event == STRAND_FORK_AWAITED),
             STRAND_FORK_STEP => host.start_generator_step(strand, &function),
-            STRAND_RECEIVE => {
+            STRAND_RECEIVE | STRAND_WAIT => {
                 if let Kind::Number(source) = function.get_kind() {
-                    host.track_result(source as u32, strand);
+                    host.track_result(source as u32, strand, event == STRAND_RECEIVE);
                 }
                 0
             }

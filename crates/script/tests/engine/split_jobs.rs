@@ -11,11 +11,12 @@ fn deploy_body(body: &str) -> Harness {
          export default class Root extends Persistent {{
            stock = 1; total = 0; isClosed = false; settings = {{ limit: 100, length: 100, toFixed: 0 }}; numbers = [100];
            accounts = new PersistentMap(); cash = new Counter(0, {{ min: 0 }}); goods = new Counter(0, {{ min: 0, max: 5 }});
+           savings = new Counter(100, {{ min: 0, max: 1000 }});
+           getBalances() {{ return Promise.all([this.cash.get(), this.savings.get()]); }}
            touch() {{}}
            addAndFail(delta) {{ this.cash.add(delta); throw new Error('refused'); }}
            async pause(count) {{ for (let index = 0; index < count; index++) await getRef(this).touch(); }}
            async canBuy() {{ return this.stock > 0 && (await this.pause(1), true); }}
-           async requireStock() {{ if (!await this.canBuy()) throw new Error('sold'); }}
            async sell() {{ await this.pause(1); this.stock--; }}
            async sellIf(check) {{ if (await check) await this.sell(); }}
            async sellAtOnce() {{ await this.pause(1); if (this.stock > 0) this.stock--; }}
@@ -35,9 +36,10 @@ fn check_and_sale_in_separate_calls_are_one_job() {
     for job in [
         "this.sellIf(this.canBuy())",
         "this.canBuy().then((canBuy) => canBuy && this.sell())",
-        "this.requireStock().then(() => this.sell())",
+        "(async (check) => { if (await check === false) return; await this.sell(); })(this.canBuy())",
         "this.canBuy().catch(() => false).then((canBuy) => !canBuy).then((isSold) => isSold || this.sell())",
         "this.sellIf(this.canBuy().then(Boolean))",
+        "this.sellIf(this.canBuy().then().finally(() => {}))",
         "Promise.all([this.canBuy(), this.pause(1)]).then(([canBuy]) => canBuy && this.sell())",
         "this.sellIf(Promise.all([this.canBuy(), this.canBuy()]))",
         "this.sellIf(Promise.race([this.canBuy()]))",
@@ -107,6 +109,82 @@ fn functions_that_wait_for_each_other_without_a_race_commit() {
     ] {
         expect_json(run_body(body), expected);
     }
+}
+
+#[test]
+fn queues_commit_after_a_job_that_changes_nothing() {
+    for wait in [
+        "await previous",
+        "if (previous) await previous",
+        "await previous?.catch(() => {})",
+        "await previous?.finally(() => {})",
+        "try { await previous; } catch {}",
+        "await Promise.allSettled([previous])",
+        "await previous?.then(() => 1, () => 2)",
+    ] {
+        for result in ["", "return this.total;"] {
+            let body = format!(
+                "this.total = 100; const tails = [];
+                 const order = async (previous, n) => {{
+                   {wait}; await this.pause(1); if (n <= this.total) this.total -= n; {result}
+                 }};
+                 await Promise.all([[0, 500], [0, 5], [1, 3]].map(([key, n]) => tails[key] = order(tails[key], n)));
+                 return this.total;"
+            );
+            expect_json(run_body(&body), "92");
+        }
+    }
+    let rejecting_body = "this.total = 100; const tails = [];
+        const order = async (previous, n) => {
+          await previous?.catch((error) => error); await this.pause(1);
+          if (n > this.total) throw new Error('sold'); else this.total -= n;
+        };
+        await Promise.allSettled([[0, 500], [0, 5], [1, 3]].map(([key, n]) => tails[key] = order(tails[key], n)));
+        return this.total;";
+    expect_json(run_body(rejecting_body), "92");
+}
+
+#[test]
+fn summaries_of_concurrent_jobs_commit() {
+    for summary in [
+        "Promise.all(startBids()).then(() => this.total)",
+        "Promise.all(startBids()).then((results) => this.total)",
+        "Promise.allSettled(startBids()).then((results) => this.total)",
+        "Promise.all(startBids().map((bid) => bid.then(Boolean))).then((results) => this.total)",
+        "Promise.all(startBids()).finally(() => { this.stock = this.total; }).then(() => this.stock)",
+        "Promise.all(startBids()).then((results) => { const total = this.total; this.total = 0; return total; })",
+        "(async (bids) => { const results = await Promise.all(bids); return this.total; })(startBids())",
+        "(async (bids) => { const results = []; for (const bid of bids) results.push(await bid); return this.total; })(startBids())",
+        "Promise.all([getTotal(), ...startBids()]).then(([before]) => this.total - before)",
+        "(async (before, bids) => { const old = await before; await Promise.all(bids); return this.total - old; })(getTotal(), startBids())",
+        "Promise.all([getTotal(), new Promise((resolve) => Promise.all(startBids()).then(() => resolve()))])
+           .then(([before]) => this.stock = this.total - before)",
+        "(before = getTotal(), await Promise.all(startBids()), before.then((old) => this.total -= old))",
+    ] {
+        let body = format!(
+            "let before; const getTotal = async () => this.total;
+             const bid = async (n, count) => {{ await this.pause(count); if (n > this.total) this.total = n; }};
+             const startBids = () => [bid(90, 3), bid(50, 1), bid(30, 2)];
+             return await {summary};"
+        );
+        expect_json(run_body(&body), "90");
+    }
+}
+
+#[test]
+fn opposite_transfers_far_from_the_bounds_read_no_counter() {
+    let mut harness = deploy_body(
+        "const transfer = async (payer, payee, n) => { payer.add(-n); await this.pause(1); payee.add(n); };
+         await Promise.all([transfer(this.cash, this.savings, 5), transfer(this.savings, this.cash, 7)]);",
+    );
+    harness.call("addCash", &[parse_json("100")]).unwrap();
+    harness.expect_success("run");
+    let (reads, additions) = (&harness.trace.reads, &harness.trace.additions);
+    assert!(!additions.is_empty());
+    for (row, column) in additions {
+        assert!(!reads.contains(&(row.clone(), Some(column.clone()))), "column={}", column.escape_ascii());
+    }
+    harness.expect_result("getBalances", "[102,98]");
 }
 
 #[test]

@@ -42,12 +42,13 @@ fn add_movement(movements: &mut BTreeMap<BoundId, Movement>, counter: usize, del
 
 /// Returns the counters on which no order of the jobs stays within the bounds, if any.
 ///
-/// `read_headrooms` returns the present distances of a counter from its `min` and `max`. It makes the transaction depend on
-/// the value, so it is called only if some value for which the additions succeed would not suffice.
+/// `require_headrooms` gets a counter, and present distances from its `min` and `max` that suffice for each job. It returns
+/// those if the counter has them, or else the actual ones. The commit depends on the result, so it is called only if some
+/// value for which the additions succeed would not suffice.
 pub fn find_violated_counters(
     strands: &Strands,
     changes: &[CounterChange],
-    read_headrooms: impl Fn(usize) -> [i64; 2],
+    require_headrooms: impl Fn(usize, [i64; 2]) -> [i64; 2],
 ) -> Vec<usize> {
     let has_sign = |sign| changes.iter().any(|change| change.delta.is_some_and(|delta| delta.signum() == sign));
     if !has_sign(1) || !has_sign(-1) {
@@ -62,8 +63,14 @@ pub fn find_violated_counters(
     }
     let jobs = group_jobs(strands, changes);
     let suspected_counters = list_blocking_counters(&jobs, headrooms.clone());
+    let mut max_needs = headrooms.clone();
+    for (&bound, movement) in jobs.iter().flatten() {
+        max_needs.entry(bound).and_modify(|need| *need = movement.need.max(*need));
+    }
     for &counter in &suspected_counters {
-        for (side, headroom) in read_headrooms(counter).into_iter().enumerate() {
+        let sufficient_headrooms = [0, 1]
+            .map(|side| i64::try_from(max_needs[&(counter, side)] + totals[&(counter, side)].net).unwrap_or(i64::MAX));
+        for (side, headroom) in require_headrooms(counter, sufficient_headrooms).into_iter().enumerate() {
             headrooms.insert((counter, side), i128::from(headroom) - totals[&(counter, side)].net);
         }
     }

@@ -19,7 +19,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use smallvec::SmallVec;
 
 use super::{
-    jobs::{BranchFacts, Dependency, find_jobs},
+    jobs::{BranchFacts, Dependency, find_jobs, record_stale_time},
     order::{Position, Strands},
 };
 
@@ -85,12 +85,15 @@ pub fn find_race(
     let mut reordering_strands = FxHashSet::default();
     for (location, history) in iter_histories() {
         graph.reserve_memory(history.0.len())?;
-        for branches in group_branches(strands, history) {
+        let groups = group_branches(strands, history);
+        if !dependencies.is_empty() {
+            add_facts(&mut facts, history, &groups);
+        }
+        for branches in groups {
             if !follows_call_order(&branches, |branch| branch.is_ordered) {
                 return Some(vec![location]);
             }
             if !dependencies.is_empty() {
-                add_facts(&mut facts, &branches);
                 reordering_strands
                     .extend((!follows_call_order(&branches, |_| true)).then_some(branches[0].start.strand));
             }
@@ -109,35 +112,43 @@ pub fn find_race(
     graph.link_ordered_branches();
     graph.find_cycle().or_else(|| {
         (!reordering_strands.is_empty() && is_within_limits(0)).then_some(())?;
-        find_jobs(strands, dependencies, &facts).iter().find_map(|jobs| {
-            let mut graph = Graph::new(is_within_limits);
-            for (location, history) in iter_histories() {
-                graph.reserve_memory(history.0.len())?;
-                for branches in group_branches(strands, history) {
-                    graph.add_conflicts(&branches, location, |start| {
-                        let start_time = *jobs.get(&start.time).unwrap_or(&start.time);
-                        (reordering_strands.contains(&start.strand) && strands.is_start(start))
-                            .then_some(Vertex::Branch { start_time })
-                    });
-                }
+        let jobs = Some(find_jobs(strands, dependencies, &facts)).filter(|jobs| !jobs.is_empty())?;
+        let mut graph = Graph::new(is_within_limits);
+        for (location, history) in iter_histories() {
+            graph.reserve_memory(history.0.len())?;
+            for branches in group_branches(strands, history) {
+                graph.add_conflicts(&branches, location, |start| {
+                    let start_time = *jobs.get(&start.time).unwrap_or(&start.time);
+                    (reordering_strands.contains(&start.strand) && strands.is_start(start))
+                        .then_some(Vertex::Branch { start_time })
+                });
             }
-            graph.find_cycle()
-        })
+        }
+        graph.find_cycle()
     })
 }
 
-fn add_facts(facts: &mut BranchFacts, branches: &[Branch]) {
-    let mut all = Summary::default();
-    branches.iter().for_each(|branch| all.merge(branch.summary));
-    for Branch { start, summary, .. } in branches {
-        let has_later_conflict = summary.has_edge_to(all);
-        if has_later_conflict || all.has_edge_to(*summary) {
-            facts.conflicting_branches.insert(start.time);
-        }
-        if has_later_conflict && summary.iter().all(|(access, _)| access == Access::Read) {
-            facts.stale_readers.insert(start.time);
+/// `groups` is the result of [`group_branches`] for `history`.
+fn add_facts(facts: &mut BranchFacts, history: &History, groups: &[Vec<Branch>]) {
+    let indexed_accesses = history.0.iter().zip(0u32..);
+    let changes = Vec::from_iter(indexed_accesses.filter(|((_, access), _)| *access != Access::Read));
+    let mut first_invalidation = changes.len();
+    for branches in groups {
+        let mut all = Summary::default();
+        branches.iter().for_each(|branch| all.merge(branch.summary));
+        for Branch { start, summary, .. } in branches {
+            let has_later_conflict = summary.has_edge_to(all);
+            if summary.iter().any(|(access, _)| access != Access::Read) {
+                facts.changing_branches.extend((has_later_conflict || all.has_edge_to(*summary)).then_some(start.time));
+            } else if has_later_conflict && let Some([first_read, _]) = summary.0[Access::Read as usize] {
+                let rank = changes.partition_point(|&(_, index)| index < first_read);
+                let ((position, _), _) = changes[rank];
+                record_stale_time(&mut facts.stale_times, start.time, position.time);
+                first_invalidation = first_invalidation.min(rank);
+            }
         }
     }
+    facts.invalidating_strands.extend(changes[first_invalidation..].iter().map(|((position, _), _)| position.strand));
 }
 
 /// For each kind of access, the indexes of the first and the last within a subset of a [`History`].

@@ -212,15 +212,15 @@ impl<'a> RaceDetector<'a> {
         next_strand.unwrap_or(0)
     }
 
-    /// Records that `receiver` gets the result of `source`; see [`Dependency`].
-    pub fn record_dependency(&self, frame: &Frame, source: u32, receiver: u32) {
+    /// Records that `receiver` has waited for `source`; see [`Dependency`].
+    pub fn record_dependency(&self, frame: &Frame, source: u32, receiver: u32, uses_result: bool) {
         self.with_log(frame, |state| {
             let log_id = state.get_log().id;
             let is_local = |id| is_relay(id) || state.strands.get_log_id(id) == Some(log_id);
             let is_returned_to_parent = state.strands.get_start(source).is_some_and(|start| start.strand == receiver);
             if is_local(source) && is_local(receiver) && !is_returned_to_parent {
                 self.context.budget().charge_heap(DEPENDENCY_BYTES);
-                state.get_log().dependencies.push(Dependency { source, receiver });
+                state.get_log().dependencies.push(Dependency { source, receiver, uses_result });
             }
         });
     }
@@ -366,9 +366,13 @@ impl<'a> RaceDetector<'a> {
 
     /// Drops the log of `frame`, which has ended after all frames within it. Returns `None` if it has none.
     ///
-    /// The search interrupts the execution if it exceeds a limit. For `read_headrooms`, see [`find_violated_counters`].
+    /// The search interrupts the execution if it exceeds a limit. For `require_headrooms`, see [`find_violated_counters`].
     #[inline]
-    pub fn finish_frame(&self, frame: &Frame, read_headrooms: impl Fn(usize) -> [i64; 2]) -> Option<Verdict> {
+    pub fn finish_frame(
+        &self,
+        frame: &Frame,
+        require_headrooms: impl Fn(usize, [i64; 2]) -> [i64; 2],
+    ) -> Option<Verdict> {
         self.with_log(frame, |state| {
             let log = state.logs.pop().expect("the frame has a log");
             if let Some(indexes) = self.search_log(&state.strands, &log) {
@@ -380,7 +384,7 @@ impl<'a> RaceDetector<'a> {
                 locations.sort_unstable_by_key(|(rank, _)| *rank);
                 return Verdict::Cycle(locations.into_iter().map(|(_, location)| location).collect());
             }
-            let counters = find_violated_counters(&state.strands, &log.counter_changes, read_headrooms);
+            let counters = find_violated_counters(&state.strands, &log.counter_changes, require_headrooms);
             let freed_bytes =
                 log.dependencies.len() * DEPENDENCY_BYTES + log.counter_changes.len() * COUNTER_CHANGE_BYTES;
             self.context.budget().release_heap(freed_bytes);

@@ -2,7 +2,11 @@
 //!
 //! A strand **continues** the sibling whose result it receives, if no other sibling uses that result and it can be stale.
 //! A result can be stale if its strand only reads a location that a sibling changes later, or continues such a strand.
-//! So the users of a shared result, and the functions of a queue that only wait for their turn, remain separate jobs.
+//! That change **invalidates** the read. So the users of a shared result, and the functions of a queue that discard the
+//! result of their predecessor, remain separate jobs.
+//!
+//! A **summary** follows an invalidating change by design: it waits for one, or is started after it. It continues nothing.
+//! Nor does a strand that leads to no change of a location with conflicts.
 
 use rustc_hash::{FxHashMap, FxHashSet};
 
@@ -13,11 +17,13 @@ const RELAY_FLAG: u32 = 1 << 31;
 /// An estimate of what [`find_jobs`] allocates for each [`Dependency`], including itself.
 pub const DEPENDENCY_BYTES: usize = 96;
 
-/// `receiver` has got the result of `source`. Each is the id of a strand or of a relay.
+/// `receiver` has waited for `source`. Each is the id of a strand or of a relay.
 #[derive(Clone, Copy)]
 pub struct Dependency {
     pub source: u32,
     pub receiver: u32,
+    /// False for the statement `await source;`, a callback without parameters, and a rejection.
+    pub uses_result: bool,
 }
 
 pub fn is_relay(id: u32) -> bool {
@@ -27,9 +33,12 @@ pub fn is_relay(id: u32) -> bool {
 /// What the conflicts show about branches, each of which is identified by the time of its start.
 #[derive(Default)]
 pub struct BranchFacts {
-    pub conflicting_branches: FxHashSet<u32>,
-    /// Those that only read a location which a sibling changes later.
-    pub stale_readers: FxHashSet<u32>,
+    /// Those that change a location on which they conflict with a sibling.
+    pub changing_branches: FxHashSet<u32>,
+    /// Those that only read a location which a sibling changes later, with the time of the latest invalidation.
+    pub stale_times: FxHashMap<u32, u32>,
+    /// The ids of the strands that change a location after such a read.
+    pub invalidating_strands: FxHashSet<u32>,
 }
 
 /// For each branch that is continued, the last branch of its job.
@@ -48,11 +57,17 @@ fn add_receivers(receivers_by_source: &mut FxHashMap<u32, Receivers>, source: u3
     }
 }
 
+/// Returns the sibling branches that contain the strands `ids`, unless one strand contains the other.
+fn find_siblings(strands: &Strands, ids: [u32; 2]) -> Option<[u32; 2]> {
+    let ends = ids.map(|strand| Position { strand, time: u32::MAX });
+    Some(strands.find_branches(ends).map(|start| start.time)).filter(|pair| !pair.contains(&u32::MAX))
+}
+
 /// Returns the pairs of a branch and the only sibling that uses its result, in the order in which the results were passed.
 fn list_sole_receivers(strands: &Strands, dependencies: &[Dependency], facts: &BranchFacts) -> Vec<[u32; 2]> {
     let (mut by_relay, mut by_branch, mut pairs) = (FxHashMap::default(), FxHashMap::default(), Vec::new());
     // A receiver passes its own result on later, so its receivers are known by then.
-    for &Dependency { source, receiver } in dependencies.iter().rev() {
+    for &Dependency { source, receiver, .. } in dependencies.iter().rev().filter(|dependency| dependency.uses_result) {
         let receivers =
             if is_relay(receiver) { by_relay.get(&receiver).copied() } else { Some(Receivers::One(receiver)) };
         match receivers {
@@ -62,11 +77,8 @@ fn list_sole_receivers(strands: &Strands, dependencies: &[Dependency], facts: &B
                 by_branch.extend(strands.get_start(source).map(|start| (start.time, Receivers::Several)));
             }
             Some(Receivers::One(receiver)) => {
-                let ends = [source, receiver].map(|strand| Position { strand, time: u32::MAX });
-                let pair @ [source, receiver] = strands.find_branches(ends).map(|start| start.time);
-                let has_effect = facts.conflicting_branches.contains(&receiver) || by_branch.contains_key(&receiver);
-                // A strand that contains the other one has no branch.
-                if has_effect && !pair.contains(&u32::MAX) {
+                let Some(pair @ [source, receiver]) = find_siblings(strands, [source, receiver]) else { continue };
+                if facts.changing_branches.contains(&receiver) || by_branch.contains_key(&receiver) {
                     add_receivers(&mut by_branch, source, Receivers::One(receiver));
                     pairs.push(pair);
                 }
@@ -78,34 +90,49 @@ fn list_sole_receivers(strands: &Strands, dependencies: &[Dependency], facts: &B
     pairs
 }
 
-fn link_branches<'a>(pairs: impl DoubleEndedIterator<Item = &'a [u32; 2]>) -> Jobs {
+/// Returns the branches that wait for an invalidating sibling, directly or through other strands.
+fn find_summaries(strands: &Strands, dependencies: &[Dependency], facts: &BranchFacts) -> FxHashSet<u32> {
+    // The strands that contain an invalidating change, or wait for one.
+    let mut marked_strands = FxHashSet::default();
+    let mark_with_ancestors = |marked_strands: &mut FxHashSet<u32>, mut strand| {
+        while let Some(start) = strands.get_start(strand).filter(|_| marked_strands.insert(strand)) {
+            strand = start.strand;
+        }
+    };
+    facts.invalidating_strands.iter().for_each(|&strand| mark_with_ancestors(&mut marked_strands, strand));
+    // For each relay, its oldest marked source: a strand that is older than the receiver is not within it.
+    let (mut by_relay, mut summaries) = (FxHashMap::<u32, u32>::default(), FxHashSet::default());
+    for &Dependency { source, receiver, .. } in dependencies {
+        let Some(&source) = marked_strands.get(&source).or(by_relay.get(&source)) else { continue };
+        if is_relay(receiver) {
+            by_relay.entry(receiver).and_modify(|oldest| *oldest = source.min(*oldest)).or_insert(source);
+        } else {
+            mark_with_ancestors(&mut marked_strands, receiver);
+            summaries.extend(find_siblings(strands, [source, receiver]).map(|[_, receiver]| receiver));
+        }
+    }
+    summaries
+}
+
+pub fn find_jobs(strands: &Strands, dependencies: &[Dependency], facts: &BranchFacts) -> Jobs {
+    let summaries = find_summaries(strands, dependencies, facts);
+    let mut pairs = list_sole_receivers(strands, dependencies, facts);
+    let mut stale_times = facts.stale_times.clone();
+    pairs.retain(|&[source, receiver]| {
+        let stale_time = stale_times.get(&source).copied().unwrap_or(0);
+        let is_continuation = receiver < stale_time && !summaries.contains(&receiver);
+        if is_continuation {
+            record_stale_time(&mut stale_times, receiver, stale_time);
+        }
+        is_continuation
+    });
     let mut jobs = Jobs::default();
-    for &[source, receiver] in pairs.rev() {
+    for &[source, receiver] in pairs.iter().rev() {
         jobs.insert(source, *jobs.get(&receiver).unwrap_or(&receiver));
     }
     jobs
 }
 
-/// Returns each grouping of branches that must be serializable.
-///
-/// A strand that continues several others may be the last step of one job, or summarize separate jobs. Both are checked.
-pub fn find_jobs(strands: &Strands, dependencies: &[Dependency], facts: &BranchFacts) -> Vec<Jobs> {
-    let mut pairs = list_sole_receivers(strands, dependencies, facts);
-    let mut source_counts = FxHashMap::<u32, usize>::default();
-    pairs.retain(|&[source, receiver]| {
-        let can_be_stale = facts.stale_readers.contains(&source) || source_counts.contains_key(&source);
-        if can_be_stale {
-            *source_counts.entry(receiver).or_default() += 1;
-        }
-        can_be_stale
-    });
-    let chains = link_branches(pairs.iter().filter(|[_, receiver]| source_counts[receiver] == 1));
-    // Without the summaries, which nothing continues, the jobs that join several results are still separate.
-    let all = link_branches(pairs.iter());
-    let inner =
-        link_branches(pairs.iter().filter(|[_, receiver]| source_counts[receiver] == 1 || all.contains_key(receiver)));
-    let mut groupings = vec![chains, inner, all];
-    groupings.dedup_by_key(|jobs| jobs.len());
-    groupings.retain(|jobs| !jobs.is_empty());
-    groupings
+pub fn record_stale_time(stale_times: &mut FxHashMap<u32, u32>, branch: u32, time: u32) {
+    stale_times.entry(branch).and_modify(|latest| *latest = time.max(*latest)).or_insert(time);
 }

@@ -89,7 +89,7 @@ impl Runner<'_> {
     /// Fails if the strands of `frame`, which has ended after all frames within it, have raced.
     #[inline]
     pub(super) fn check_races(&self, frame: &Frame) -> JsResult<()> {
-        match self.races.finish_frame(frame, |index| self.read_headrooms(index)) {
+        match self.races.finish_frame(frame, |index, headrooms| self.require_headrooms(index, headrooms)) {
             None => Ok(()),
             Some(Verdict::Serializable) => self.context.check_interrupt(),
             Some(Verdict::Cycle(locations)) => self.fail_on_race(frame, &locations, CYCLE_EXPLANATION),
@@ -113,11 +113,14 @@ impl Runner<'_> {
         }
     }
 
-    /// Returns the distances of the counter `index` from its `min` and `max`.
-    fn read_headrooms(&self, index: usize) -> [i64; 2] {
+    /// Returns `headrooms` if the counter `index` is that far from its `min` and `max`. Otherwise it reads the distances.
+    fn require_headrooms(&self, index: usize, headrooms: [i64; 2]) -> [i64; 2] {
         let counter = self.tables.attachments.borrow()[index].clone();
         let bounds = counter.descriptor.get_bounds().filter(|_| !counter.owner.is_destroyed.get());
         bounds.map_or([i64::MAX; 2], |Bounds { min, max }| {
+            if self.require_addable(&counter, -headrooms[0]) && self.require_addable(&counter, headrooms[1]) {
+                return headrooms;
+            }
             let value = self.get_count(&counter);
             [value.saturating_sub(min), max.saturating_sub(value)]
         })
