@@ -31,5 +31,5 @@ and for up to the number of nodes times that while others stopped the stream. It
 **Cost.** A shard keeps up to 4 MiB of locks for repeats.
 
 **Still open.** The script fails on a debug build on four busy cores, where steps take 25 to 90 ms and the normal latency exceeds the timeout. With kept locks and the bound, the rate fell from
-between 358 and 729 to between 52 and 78 a second, in three runs. The nodes then made about 30 executions and 6 attempts for each commit, streams opened and closed, and a call waited 3 s for locks.
+between 358 and 729 to between 52 and 78 a second, in three runs. With kept locks alone, one run passed (962 to 422) and one failed (873 to 185). With the bound, the nodes made about 30 executions and 6 attempts for each commit, streams opened and closed, and a call waited 3 s for locks.
 That collapse needs a shortage of CPU time, which the simulator's test lacks. It is not traced further, and no optimized build was tried.
