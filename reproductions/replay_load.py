@@ -387,7 +387,7 @@ async def check_product():
     for node_id, environment in environments.items():
         libraries = []
         if options.read_delay_us or options.sync_delay_us:
-            run_shell(f"cc -shared -fPIC -o {harness.WORK_DIRECTORY}/slow_reads.so {Path(harness.__file__).parent}/history/slow_reads.c")
+            run_shell(f"cc -shared -fPIC -o {harness.WORK_DIRECTORY}/slow_reads.so {Path(harness.__file__).parent}/slow_reads.c")
             libraries.append(f"{harness.WORK_DIRECTORY}/slow_reads.so")
         if options.skew_s:
             libraries.append(str(next(Path("/usr/lib").glob("*/faketime/libfaketimeMT.so.1"))))

@@ -1,7 +1,7 @@
 # A job skipped vats when abandoned spares returned
 
 - **Finder:** an independent tester, which is a model.
-- **Scripts:** `open/leads/job_skips_vat_when_spare_returns`.
+- **Scripts:** `replaced/job_skips_vat_when_spare_returns`.
 
 ## Symptom
 

@@ -21,6 +21,7 @@ pub fn start_and_accept_killed_nodes(cluster: &TestCluster) {
     cluster.assert_failure(&["cluster", "start"], "vatline node accept-rollback");
     let report = cluster.run_json(&["node", "accept-rollback", "--accept-partial"]);
     assert_eq!(report["search"]["partial_transactions"], json!([]));
+    assert_eq!(report["search"]["unsearched_timelines"], json!([]), "{report}");
 }
 
 /// Returns a cluster, and an account whose balance is 70.
@@ -331,7 +332,7 @@ fn the_search_is_omitted_only_after_an_orderly_stop() {
         cluster.run(&["cluster", "stop"]);
         [1, 2].into_iter().for_each(|node| change_mode(&cluster, node));
         cluster.assert_failure(&["cluster", "start"], "vatline node accept-rollback");
-        let report = cluster.run_json(&["node", "accept-rollback", "--accept-partial"]);
+        let report = cluster.run_json(&["node", "accept-rollback", "--accept-partial"][..2 + usize::from(is_killed)]);
         assert_eq!(report["search"]["partial_transactions"], if is_killed { json!([]) } else { json!(null) });
         assert_balance(&cluster, &payer, 70);
         wait_until_trusted(&cluster);

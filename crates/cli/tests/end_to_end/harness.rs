@@ -81,7 +81,13 @@ impl TestCluster {
             if is_done() {
                 return true;
             }
-            wait_until(|| (1..=node_count).all(|node| get_checkpoint_count(node) > 0));
+            // After a quick restart, the first checkpoint precedes the elections, which commit the end of each log. A later one
+            // follows only if something has changed since.
+            let (counts, start_time) = (Vec::from_iter((1..=node_count).map(get_checkpoint_count)), Instant::now());
+            wait_until(|| {
+                let has_waited = start_time.elapsed() > Duration::from_secs(1);
+                (1..).zip(&counts).all(|(node, &count)| get_checkpoint_count(node) > if has_waited { 0 } else { count })
+            });
             false
         });
     }

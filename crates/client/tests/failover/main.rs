@@ -580,7 +580,7 @@ async fn deploy_whose_credential_is_retired_is_refused_only_before_it_is_sent() 
         let (cluster, mut request_count) = (MockCluster::start(LED_BY_1).await, 0);
         let members = cluster.describe_members();
         cluster.state.lock().admin_handler = Some(Box::new(move |_, request| {
-            if matches!(request, AdminRequest::Directory(DirectoryRequest::ConfirmMembers)) {
+            if accepted_count > 0 && matches!(request, AdminRequest::Directory(DirectoryRequest::ConfirmMembers)) {
                 return Ok(members.clone());
             }
             request_count += 1;

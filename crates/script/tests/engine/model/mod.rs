@@ -88,8 +88,10 @@ fn compare_steps(program: &Program, steps: &[Step], fetch_mode: FetchMode) -> Ve
                 model.program = program;
                 let candidate = build_application(&program.format_source(model.version));
                 // The hotfix can delete the statements of `migrate`.
-                let plan = (harness.plan_deploy(&candidate, DeployMode::Hotfix, &[]))
-                    .or_else(|_| harness.plan_deploy(&candidate, DeployMode::Hotfix, &["Peer".into()]));
+                let plan = (harness.plan_deploy(&candidate, DeployMode::Hotfix, &[])).or_else(|error| {
+                    assert!(format!("{error:?}").contains("migrate"), "{error:?}");
+                    harness.plan_deploy(&candidate, DeployMode::Hotfix, &["Peer".into()])
+                });
                 harness.install_application(plan.unwrap().application);
                 continue;
             }
