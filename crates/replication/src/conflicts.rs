@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use vatline_model::{Key, TimelineId, Timestamp};
 
-use crate::{Membership, ReplicaId, entry_log::AppliedState};
+use crate::{GroupMember, Incarnation, Membership, ReplicaId, entry_log::AppliedState, peers::Peers};
 
 /// What the committed entries of a replica yield, up to its last applied one.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -43,10 +43,33 @@ impl CommitSummary {
     }
 }
 
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct Conflict {
+    pub peer: ReplicaId,
+    /// The disk of `peer`, if the local history has yet to assign its serial. It will assign it to another replica.
+    pub foreign_disk: Option<Incarnation>,
+}
+
+impl Conflict {
+    /// `membership` is that of the local replica.
+    pub fn has_ended(&self, membership: &Membership, peers: &Peers) -> bool {
+        match self.foreign_disk {
+            Some(disk) => {
+                self.peer.serial <= membership.version || peers.is_lost(&GroupMember::new_learner(self.peer, disk, 0))
+            }
+            None => membership.has_removed(self.peer),
+        }
+    }
+}
+
+pub(crate) fn has_peer(conflicts: &[Conflict], peer: ReplicaId) -> bool {
+    conflicts.iter().any(|conflict| conflict.peer == peer)
+}
+
 /// The peers with which each local replica conflicts, by its timeline and serial. It is stored as a node value, which
 /// release 0.4.0 ignores.
 #[derive(Default, Serialize, Deserialize)]
-pub(crate) struct Conflicts(pub BTreeMap<(TimelineId, u32), SmallVec<[ReplicaId; 2]>>);
+pub(crate) struct Conflicts(pub BTreeMap<(TimelineId, u32), SmallVec<[Conflict; 2]>>);
 
 impl Conflicts {
     pub fn get_key() -> Key {
@@ -57,7 +80,7 @@ impl Conflicts {
     pub fn is_diverged(&self, timeline: TimelineId, own_id: ReplicaId, membership: &Membership) -> bool {
         self.0
             .get(&(timeline, own_id.serial))
-            .is_some_and(|peers| !membership.is_majority(|member| !peers.contains(&member.id)))
+            .is_some_and(|peers| !membership.is_majority(|member| !has_peer(peers, member.id)))
     }
 
     /// Returns true if the local replica `own_id` must not work with `peer`.
@@ -65,6 +88,6 @@ impl Conflicts {
     pub fn excludes(&self, timeline: TimelineId, own_id: ReplicaId, membership: &Membership, peer: ReplicaId) -> bool {
         self.0
             .get(&(timeline, own_id.serial))
-            .is_some_and(|peers| peers.contains(&peer) || self.is_diverged(timeline, own_id, membership))
+            .is_some_and(|peers| has_peer(peers, peer) || self.is_diverged(timeline, own_id, membership))
     }
 }

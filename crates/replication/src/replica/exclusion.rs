@@ -13,6 +13,14 @@ impl Replica {
             && context.conflicts.excludes(self.timeline, self.member.id, self.membership(), peer)
     }
 
+    pub fn is_diverged(&self, context: &Context) -> bool {
+        context.conflicts.is_diverged(self.timeline, self.member.id, self.membership())
+    }
+
+    pub fn has_conflict(&self, context: &Context) -> bool {
+        context.conflicts.0.contains_key(&(self.timeline, self.member.id.serial))
+    }
+
     /// Returns true unless `member` is known to be unable to acknowledge the entries of this replica.
     pub fn is_available(&self, context: &Context, member: &GroupMember) -> bool {
         context.is_available(member) && !self.excludes(context, member.id)

@@ -17,7 +17,7 @@ use vatline_model::{
 use super::Replicator;
 use crate::{
     ReplicaId,
-    conflicts::{CommitSummary, Conflicts},
+    conflicts::{CommitSummary, Conflict, Conflicts, has_peer},
     message::{DigestProbe, NodeMessage, ProbeId},
 };
 
@@ -205,14 +205,20 @@ impl Replicator {
     pub(super) fn record_conflict(&mut self, timeline: TimelineId, peer: ReplicaId) {
         self.load_replica(timeline);
         let replica = &self.replicas[&timeline];
-        // While the node has `peer`, it refuses the snapshot for a later voter.
+        // The serials of two histories are unrelated. While the node has `peer`, it cannot have the voter of this one.
         let voter = replica.membership().find_member(peer.node).filter(|member| member.is_voter);
-        let peer = ReplicaId { serial: voter.map_or(0, |voter| voter.id.serial).max(peer.serial), ..peer };
+        let voter = voter.map(|voter| Conflict { peer: voter.id, foreign_disk: None });
+        let disk = self.context.peers.get_known_incarnation(peer.node).unwrap_or_default();
+        let sender = Conflict { peer, foreign_disk: (peer.serial > replica.membership().version).then_some(disk) };
+        let sender = Some(sender).filter(|_| voter.is_none() || !replica.membership().has_removed(peer));
         let peers = self.context.conflicts.0.entry((timeline, replica.member.id.serial)).or_default();
-        if peers.contains(&peer) {
+        let previous_count = peers.len();
+        for conflict in voter.into_iter().chain(sender) {
+            peers.extend((!has_peer(peers, conflict.peer)).then_some(conflict));
+        }
+        if peers.len() == previous_count {
             return;
         }
-        peers.push(peer);
         tracing::error!(%timeline, peer = %peer.node, "two replicas disagree on a committed entry, and ignore each other");
         self.digest_checks.has_unstored_conflicts = true;
         // The other members must take a side too.
@@ -233,7 +239,7 @@ impl Replicator {
             {
                 peers.clear();
             } else if let Some(applied) = self.find_applied_state(timeline) {
-                peers.retain(|peer| !applied.membership.has_removed(*peer));
+                peers.retain(|conflict| !conflict.has_ended(&applied.membership, &self.context.peers));
             }
             has_changed |= peers.len() < previous_count;
             !peers.is_empty()

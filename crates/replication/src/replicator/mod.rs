@@ -286,8 +286,16 @@ impl Replicator {
 
     fn report_missing_replica(&mut self, sender: NodeId, route: Route) {
         let addressed = ReplicaId { node: self.context.config.node, serial: route.recipient_serial };
-        let hosted = self.replicas.get(&route.timeline).map(|replica| replica.membership());
-        let membership = hosted.or(self.tombstones.get(&route.timeline).map(|tombstone| &tombstone.membership));
+        let membership = match self.replicas.get(&route.timeline) {
+            Some(replica) if replica.is_diverged(&self.context) => {
+                let sender = ReplicaId { node: sender, serial: route.sender_serial };
+                return replica.report_conflict(&mut self.context, sender, false);
+            }
+            // Its membership can be of another history than the sender's.
+            Some(replica) if replica.has_conflict(&self.context) => None,
+            Some(replica) => Some(replica.membership()),
+            None => self.tombstones.get(&route.timeline).map(|tombstone| &tombstone.membership),
+        };
         let reply = match membership.filter(|membership| membership.has_removed(addressed)) {
             Some(membership) => ReplicaMessage::Removed(membership.clone()),
             None => ReplicaMessage::Missing { is_hosted: false },

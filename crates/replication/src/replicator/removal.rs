@@ -9,10 +9,17 @@ use vatline_model::{NodeId, TimelineId};
 
 use super::Replicator;
 use crate::{
-    Membership,
+    GroupMember, Membership,
     message::{LogPosition, NodeMessage},
     record::{Record, StoredReplica, Tombstone},
 };
+
+/// The serials of another history than the timeline's must remove no replica, and prevent none.
+fn build_foreign_tombstone(mut member: GroupMember, membership: &Membership) -> Tombstone {
+    member.id.serial = 0;
+    let membership = Membership { version: 0, members: [member].into_iter().collect(), ..membership.clone() };
+    Tombstone { serial: 0, membership: Arc::new(membership) }
+}
 
 impl Replicator {
     /// Timelines that move together have equal memberships, and a copy for each would be larger than an idle replica.
@@ -34,7 +41,11 @@ impl Replicator {
         if membership.version > applied.membership.version && membership.term < applied.term {
             return;
         }
-        let tombstone = Tombstone { serial: replica.member.id.serial, membership };
+        let tombstone = if replica.is_diverged(&self.context) && membership == applied.membership {
+            build_foreign_tombstone(replica.member, &membership)
+        } else {
+            Tombstone { serial: replica.member.id.serial, membership }
+        };
         let has_copy = replica.get_live_leader(&self.context).is_some_and(|leader| successors.contains(&leader.node));
         self.insert_tombstone(timeline, tombstone.clone());
         if has_copy {
@@ -57,14 +68,12 @@ impl Replicator {
     pub(super) fn remove_withheld_replica(&mut self, timeline: TimelineId, generation: u64, successors: &[NodeId]) {
         let kept = self.refuted_replicas.get(&timeline).filter(|_| self.is_withheld(timeline));
         let Some(kept) = kept.filter(|kept| kept.member().generation < generation) else { return };
-        let (mut member, mut membership) = (*kept.member(), kept.get_committed_membership());
-        if self.is_abandoned(timeline) {
-            // The serials of another history must remove no replica of this one.
-            member.id.serial = 0;
-            membership =
-                Arc::new(Membership { version: 0, members: [member].into_iter().collect(), ..(*membership).clone() });
-        }
-        let tombstone = Tombstone { serial: member.id.serial, membership };
+        let (member, membership) = (*kept.member(), kept.get_committed_membership());
+        let tombstone = if self.is_abandoned(timeline) {
+            build_foreign_tombstone(member, &membership)
+        } else {
+            Tombstone { serial: member.id.serial, membership }
+        };
         self.insert_tombstone(timeline, tombstone.clone());
         self.successors.insert(timeline, successors.to_vec());
         self.context.outbox.append_record(&Record::Superseded { timeline, tombstone });

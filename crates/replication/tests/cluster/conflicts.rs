@@ -3,7 +3,7 @@
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 use vatline_model::Urgency;
 
-use crate::{disk_state::*, random_faults::check_seeds, *};
+use crate::{disk_state::*, harness::Disk, random_faults::check_seeds, *};
 
 const NODE_4: NodeId = NodeId(4);
 const OTHER_TIMELINE: TimelineId = TimelineId(1);
@@ -150,4 +150,76 @@ fn only_the_minority_diverges_whatever_the_lengths_of_the_logs() {
         commit_steps(&mut cluster);
         wait_for_detection(&mut cluster);
     });
+}
+
+/// Returns a cluster in which node 3 is diverged, and has `serial=6` or `serial=14` from further moves in the other history.
+fn start_cluster_with_later_serial(move_count: u64) -> Cluster {
+    let [mut cluster, mut fork] = [(); 2].map(|()| start_idle_cluster(4, 2, |_| {}));
+    move_away_and_back(&mut fork, 0..move_count + 1);
+    run_steps(&mut fork, TIMELINE, 60, 2);
+    move_away_and_back(&mut cluster, 0..move_count);
+    cluster.kill_node(NODE_3);
+    run_steps(&mut cluster, TIMELINE, 40, 1);
+    run_steps(&mut cluster, OTHER_TIMELINE, 400, 1);
+    cluster.get_machine(NODE_3).disk = copy_disk(&mut fork, NODE_3);
+    cluster.finalize_upgrade();
+    cluster.start_node(NODE_3);
+    wait_for_detection(&mut cluster);
+    cluster.run_for(ms(2_000));
+    cluster
+}
+
+/// Like the directory, it tells node 3 when the timeline has left it.
+fn move_away_and_back(cluster: &mut Cluster, rounds: std::ops::Range<u64>) {
+    for round in rounds {
+        start_move(cluster, 2 * round + 1, &[1, 2, 4]);
+        cluster.run_for(ms(4_000));
+        cluster.get_replicator(NODE_3).remove_replica(TIMELINE, 2 * round + 1, &get_nodes(&[1, 2, 4]));
+        start_move(cluster, 2 * round + 2, &[1, 2, 3]);
+        cluster.run_for(ms(4_000));
+    }
+}
+
+#[track_caller]
+fn wait_for_full_replication(cluster: &mut Cluster) {
+    cluster.wait_until_settled(ms(20_000));
+    commit_steps(cluster);
+    assert!(cluster.replicators().all(|(_, replicator)| replicator.list_lagging_timelines().is_empty()));
+}
+
+#[test]
+fn node_with_a_diverged_replica_is_refilled_after_its_disk_is_emptied() {
+    for move_count in [0, 1] {
+        let mut cluster = start_cluster_with_later_serial(move_count);
+        // The third replacement has the serial of the diverged replica.
+        for seed in 0..3 {
+            cluster.kill_node(NODE_3);
+            cluster.get_machine(NODE_3).disk = Disk::new(seed);
+            cluster.start_node(NODE_3);
+            cluster.run_for(ms(2_000));
+            wait_for_full_replication(&mut cluster);
+        }
+    }
+}
+
+#[test]
+fn timeline_returns_to_the_node_of_a_discarded_replica_with_a_later_serial() {
+    let mut cluster = start_cluster_with_later_serial(0);
+    move_away_and_back(&mut cluster, 5..6);
+    wait_for_full_replication(&mut cluster);
+    verify_after_power_loss(cluster);
+}
+
+#[test]
+fn majority_moves_between_shards_beside_a_diverged_replica() {
+    for (move_count, host) in [(0, NODE_1), (0, NODE_2), (1, NODE_1), (1, NODE_2)] {
+        let mut cluster = start_cluster_with_later_serial(move_count);
+        cluster.add_node(host.with_shard(1));
+        let target = [NODE_1, NODE_2, NODE_3].map(|node| node.with_shard((node == host).into()));
+        let leader = cluster.find_leader(TIMELINE).unwrap();
+        cluster.get_replicator(leader).reconfigure(TIMELINE, 10, &target);
+        cluster.run_until(ms(20_000), |cluster| cluster.get_replicator(host).get_replica_status(TIMELINE).is_none());
+        commit_steps(&mut cluster);
+        assert_eq!(list_diverged_replicas(&cluster), [(NODE_3, TIMELINE)]);
+    }
 }
