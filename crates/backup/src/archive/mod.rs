@@ -113,6 +113,8 @@ struct State {
     is_stopped: bool,
     /// No upload has succeeded since the last failure. `report.is_failing` lasts until the files of that time are gone.
     is_retrying: bool,
+    /// Uploads have failed again after a success within `report.is_failing`, so a further success is no progress.
+    has_failed_again: bool,
     /// The captures that are not in the spool yet.
     queue: VecDeque<ArchiveCapture>,
     needs_full_capture: bool,
@@ -172,7 +174,8 @@ impl Shared {
         if !has_inherited_files && mem::take(&mut state.report.is_failing) {
             tracing::info!("uploads to the archive have resumed");
         }
-        if !state.report.is_failing {
+        state.has_failed_again &= state.report.is_failing;
+        if !state.has_failed_again {
             state.stalled_since = None;
         }
     }
@@ -199,6 +202,7 @@ impl Shared {
             };
             if let Err(error) = upload_series.await {
                 let mut state = self.lock_state();
+                state.has_failed_again |= state.report.is_failing && !state.is_retrying;
                 state.is_retrying = true;
                 state.stalled_since.get_or_insert_with(Instant::now);
                 if !mem::replace(&mut state.report.is_failing, true) {
@@ -231,6 +235,7 @@ impl Archiver {
         let state = State {
             report,
             is_stopped: false,
+            has_failed_again: false,
             is_retrying: false,
             queue: VecDeque::new(),
             needs_full_capture: false,

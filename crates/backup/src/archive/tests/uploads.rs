@@ -64,6 +64,19 @@ fn an_emptied_archive_gets_a_new_series() {
 }
 
 #[test]
+fn a_successful_retry_ends_the_stall_although_a_follower_run_waits() {
+    let directory = TempDir::new().unwrap();
+    let (running, log_path) = (start_archiver(directory.path()), directory.path().join("archive/log"));
+    upload_capture(&running.0, ArchiveCapture::default());
+    std::fs::remove_dir_all(&log_path).unwrap();
+    let run = HistoryRun::decode(&encode_run(ChainPosition::default(), &["a"])).unwrap();
+    upload_capture(&running.0, build_capture(TIMELINE, run));
+    wait_until(|| running.0.get_upload_progress().stall_time.is_none());
+    assert!(running.0.get_report().spooled_bytes > 0);
+    stop_archiver(running);
+}
+
+#[test]
 fn uploads_keep_failing_while_a_divergent_run_is_in_the_spool() {
     let directory = TempDir::new().unwrap();
     spool_run(directory.path(), 0, &[], &["a"]);
@@ -76,5 +89,9 @@ fn uploads_keep_failing_while_a_divergent_run_is_in_the_spool() {
     // The next series starts with an object that has only reports, and then asks for a capture.
     wait_until(|| running.0.get_capture_interval().is_some());
     assert!(running.0.get_report().is_failing);
+    running.0.request_upload();
+    wait_until(|| running.0.get_capture_interval().is_none());
+    wait_until(|| running.0.get_capture_interval().is_some());
+    assert!(running.0.get_upload_progress().stall_time.is_some(), "a second failure outlasts the next report");
     stop_archiver(running);
 }
