@@ -19,11 +19,12 @@ use vatline_model::{
     },
 };
 use vatline_replication::{DiskDescription, RollbackPlan};
+use vatline_server::Rotation;
 
 use crate::{
     commands::{
         backup::{describe_run, warn_of_partial_transactions},
-        rotate::reinstall_secrets,
+        rotate::{readmit_members, reinstall_secrets},
         status::format_withheld_votes,
     },
     options::{ClusterOptions, ask_directory, ask_nodes, explain_error},
@@ -78,8 +79,7 @@ pub async fn run(Arguments { omitted_node_ids, accepts_partial, cluster }: Argum
             // The search can take minutes.
             plan = plan_rollback(&client, &status, &timelines).await?;
         }
-        let hosts = Vec::from_iter(status.nodes.iter().filter(|node| node.is_reachable).map(|node| node.member.id));
-        (reinstall_secrets(&cluster, &client, &hosts).await)
+        (reinstall_secrets(&cluster, &client, &list_reachable_hosts(&status)).await)
             .context("the rollback is not accepted, because it could undo a rotation; repeat the command")?;
         eprintln!(
             "Accepting these disks for timelines {}. Any acknowledged commit that no running node has is lost.",
@@ -88,6 +88,8 @@ pub async fn run(Arguments { omitted_node_ids, accepts_partial, cluster }: Argum
         send_acceptance(&client, plan.acceptance).await?;
         wait_for_leaders(&client, &timelines).await?;
     }
+    (update_secret_recipients(&cluster, &client).await)
+        .context("a node whose drain the rollback has undone may get no secrets; repeat the command")?;
     match timelines.len() {
         _ if cluster.is_json => {
             print_json(&json!({"timelines": timelines, "absent_nodes": absent_nodes, "search": search_report}))
@@ -105,6 +107,24 @@ fn format_timelines(timelines: &BTreeSet<TimelineId>) -> String {
 fn list_blocked_timelines(status: &ClusterStatus) -> BTreeSet<TimelineId> {
     let withheld = status.nodes.iter().flat_map(|node| &node.withheld_timelines);
     withheld.copied().filter(|timeline| status.unavailable_timelines.binary_search(timeline).is_ok()).collect()
+}
+
+/// A rollback can undo the drain of a node, from which the secrets of a later rotation are withheld.
+async fn update_secret_recipients(cluster: &ClusterOptions, client: &Client) -> anyhow::Result<()> {
+    if Rotation::load_stored(&cluster.directory)?.is_none() {
+        return Ok(());
+    }
+    let status = wait_for_common_map(client).await?;
+    // The map could be older than the drain.
+    if status.unavailable_timelines.contains(&TimelineId::DIRECTORY) {
+        return Ok(());
+    }
+    readmit_members(cluster, &Vec::from_iter(status.nodes.iter().map(|node| node.member.id)))?;
+    reinstall_secrets(cluster, client, &list_reachable_hosts(&status)).await
+}
+
+fn list_reachable_hosts(status: &ClusterStatus) -> Vec<NodeId> {
+    status.nodes.iter().filter(|node| node.is_reachable).map(|node| node.member.id).collect()
 }
 
 fn list_reachable_shards(status: &ClusterStatus) -> Vec<NodeId> {

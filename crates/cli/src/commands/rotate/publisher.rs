@@ -71,6 +71,20 @@ pub async fn reinstall_secrets(cluster: &ClusterOptions, client: &Client, nodes:
     }
 }
 
+/// Stores a version that the nodes pass on to all `members`, if the last one names any of them as removed.
+pub fn readmit_members(cluster: &ClusterOptions, members: &[NodeId]) -> anyhow::Result<()> {
+    let is_affected = |rotation: &Rotation| rotation.removed_nodes.iter().any(|node| members.contains(node));
+    if !Rotation::load_stored(&cluster.directory)?.as_ref().is_some_and(is_affected) {
+        return Ok(());
+    }
+    let directory = ClusterDirectory::open(&cluster.directory)?;
+    let _lock = directory.lock_manifest()?;
+    let mut rotation = Rotation::load(&directory)?;
+    rotation.removed_nodes.retain(|node| !members.contains(node));
+    rotation.store_version(&directory)?;
+    rotation.write_node_files(&directory).map(drop)
+}
+
 pub struct Publisher {
     cluster: ClusterOptions,
     is_forced: bool,

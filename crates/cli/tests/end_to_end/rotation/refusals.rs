@@ -214,6 +214,31 @@ fn an_accepted_rollback_keeps_later_rotations() {
 }
 
 #[test]
+fn a_node_whose_drain_a_rollback_has_undone_gets_the_later_rotations() {
+    let (cluster, [old_token]) = start_savings(4);
+    cluster.run(&["cluster", "stop"]);
+    let copy_path = copy_directory(&cluster, &cluster.path.join("nodes"), "copy");
+    let address = cluster.read_node(4)["http_address"].as_str().unwrap().to_owned();
+    cluster.run(&["cluster", "start"]);
+    cluster.run(&["node", "drain", "4"]);
+    let token = cluster.run(&["rotate", "token", &old_token]);
+    cluster.run(&["cluster", "stop"]);
+    fs::remove_dir_all(cluster.path.join("nodes")).unwrap();
+    fs::rename(copy_path, cluster.path.join("nodes")).unwrap();
+    cluster.assert_failure(&["cluster", "start"], "vatline node accept-rollback");
+    cluster.run(&["node", "accept-rollback", "--accept-partial", "--without", "4"]);
+    let _process =
+        Process(Command::new(BINARY).args(["node", "--config"]).arg(cluster.path.join("nodes/4")).spawn().unwrap());
+    for (token, expected_status) in [(token, 200), (old_token, 403)] {
+        let body = json!({"ref": token, "method": "getBalance"}).to_string();
+        wait_until(|| {
+            super::load::post_request(&address, "", "/v1/query", &body)
+                .is_ok_and(|(status, _)| status == expected_status)
+        });
+    }
+}
+
+#[test]
 fn a_retry_does_not_widen_a_revoked_facet_whose_id_looks_like_a_revision() {
     let (cluster, [sender, account]) = start_savings(1);
     // Release 0.2.0 gave one in 2^20 facets such an id. A revoked facet has no row.
