@@ -17,3 +17,5 @@ The reserves of repairs and retries are a 32nd of the maximum, and an activation
 Each review of the queues has one further comparison.
 
 **Tests.** `vats_whose_handlers_lack_memory_become_idle`, `repairs_and_retries_of_all_hosts_stay_near_the_maximum_after_a_return`.
+
+**Regression.** The smaller and longer reserve also slowed the elections after `accept-rollback`, and `acceptance_loads_few_replicas_at_a_time_…` timed out. Repairs keep the earlier reserve while a reinstated timeline has not caught up.

@@ -23,7 +23,7 @@ const STEP_INTERVAL: Duration = Duration::from_millis(10);
 const MAX_ACTIVATIONS_PER_STEP: usize = 64;
 /// After this time an activation no longer counts, so that stuck ones cannot block the rest.
 const SLOW_ACTIVATION_TIME: Duration = Duration::from_secs(10);
-/// The ratio of `max_active_replica_count` to the size of the reserve of timers.
+/// The ratio of `max_active_replica_count` to the size of the reserve of an urgent cause.
 const RESERVE_DIVISOR: usize = 4;
 /// The same for the other causes. Each host of a timeline picks different ones for them, so the reserves of all hosts add up.
 const BACKGROUND_RESERVE_DIVISOR: usize = 32;
@@ -175,7 +175,7 @@ impl Replicator {
         }
         if is_full {
             self.activations.backlogged_until = now + BACKLOG_TIME;
-            let divisor = if cause == Cause::Timer { RESERVE_DIVISOR } else { BACKGROUND_RESERVE_DIVISOR };
+            let divisor = if self.is_urgent(cause) { RESERVE_DIVISOR } else { BACKGROUND_RESERVE_DIVISOR };
             let min_size = config.max_campaign_count.div_ceil(RESERVE_DIVISOR);
             let reserve_size = config.max_active_replica_count.div_ceil(divisor).max(min_size);
             if self.activations.reserves[cause as usize].len() >= reserve_size {
@@ -189,6 +189,11 @@ impl Replicator {
         };
         self.activations.reserves[cause as usize].extend(is_full.then_some((timeline, now)));
         Some(timeline)
+    }
+
+    /// Until its first election, a timeline that a rollback has reinstated needs every node.
+    fn is_urgent(&self, cause: Cause) -> bool {
+        cause == Cause::Timer || (cause == Cause::Repair && !self.disk.reinstated_timelines.is_empty())
     }
 
     fn pop_repair(&mut self) -> Option<TimelineId> {
@@ -212,8 +217,9 @@ impl Replicator {
     }
 
     pub(super) fn release_activation_reserves(&mut self) {
-        for (cause, reserve) in CAUSES.into_iter().zip(&mut self.activations.reserves) {
-            let max_time = if cause == Cause::Timer { SLOW_ACTIVATION_TIME } else { SLOW_BACKGROUND_TIME };
+        let max_times =
+            CAUSES.map(|cause| if self.is_urgent(cause) { SLOW_ACTIVATION_TIME } else { SLOW_BACKGROUND_TIME });
+        for (max_time, reserve) in max_times.into_iter().zip(&mut self.activations.reserves) {
             reserve.retain(|(timeline, start_time)| {
                 self.context.now < *start_time + max_time
                     && self.replicas.get(timeline).is_some_and(|replica| !replica.is_idle())
