@@ -1,6 +1,6 @@
 # The metric of undelivered messages fell to 0 while they were stalled
 
-**Found by** an independent tester, a model. A regression of [the bounds on active vats](../memory/active-vats-exhaust-memory.md). **Script:** `open/recent/stalled_messages_vanish_from_metric`.
+**Found by** an independent tester, a model. A regression of [the bounds on active vats](../memory/active-vats-exhaust-memory.md). **Script:** `stalled_messages_vanish_from_metric`.
 
 **Cause.** Only leaders counted their outboxes, and a vat with stalled messages can now be idle.
 
