@@ -9,6 +9,7 @@ mod readiness;
 mod registration;
 mod shedding;
 mod suspects;
+mod undone_moves;
 
 pub use founding::{FOUNDING_MAP_VERSION, FounderSurvey};
 use leadership::LeadershipReturn;
@@ -18,6 +19,7 @@ pub use registration::Registration;
 use rustc_hash::FxHashSet;
 use shedding::Shedder;
 use suspects::SuspectReporter;
+use undone_moves::UndoneMoves;
 use vatline_model::{TimelineId, TimelineSet, admin::replication::DiskState};
 use vatline_replication::Replicator;
 
@@ -32,6 +34,7 @@ pub struct Hosting {
     sole_timelines: FxHashSet<TimelineId>,
     was_disk_trusted: bool,
     pub mover: Mover,
+    undone_moves: UndoneMoves,
     pub readiness: Readiness,
     leadership_return: LeadershipReturn,
     shedder: Shedder,
@@ -49,6 +52,7 @@ impl Hosting {
             sole_timelines: FxHashSet::default(),
             was_disk_trusted: true,
             mover,
+            undone_moves: UndoneMoves::default(),
             readiness: Readiness::default(),
             leadership_return,
             shedder,
@@ -156,6 +160,10 @@ impl Hosting {
         }
         if !self.is_stopping {
             self.mover.tick(context, exchanges, replicator);
+            // A map from an old disk can have the moves of an abandoned history.
+            if self.is_map_verified {
+                self.undone_moves.tick(context, replicator);
+            }
             self.shedder.tick(context, exchanges, replicator);
             self.leadership_return.tick(context, replicator, is_busy);
         }

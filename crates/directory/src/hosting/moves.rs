@@ -62,7 +62,7 @@ impl Mover {
             return context.wake_at(self.next_round);
         }
         if context.poll_timer(&mut self.next_activation, IDLE_TICK) {
-            activate_moving_timelines(context, replicator);
+            activate_timelines(context, replicator, context.map.moving_timelines());
         }
         let (mut finished_moves, mut waiting_moves, mut started_moves) = (Vec::new(), Vec::new(), BTreeMap::new());
         for &timeline in context.map.moving_timelines().intersection(&context.led_timelines) {
@@ -135,12 +135,13 @@ impl Mover {
     }
 }
 
-fn activate_moving_timelines(context: &Context, replicator: &mut Replicator) {
+/// Keeps a bounded number of `timelines` active.
+pub(super) fn activate_timelines(context: &Context, replicator: &mut Replicator, timelines: &BTreeSet<TimelineId>) {
     let can_have_leader = |timeline: &TimelineId| {
         context.map.get_hosts(*timeline).contains(&context.node_id)
             && matches!(replicator.get_leader_status(*timeline), LeaderStatus::Electing | LeaderStatus::Known(_))
     };
-    let timelines = context.map.moving_timelines().iter().copied().filter(can_have_leader);
+    let timelines = timelines.iter().copied().filter(can_have_leader);
     for timeline in Vec::from_iter(timelines.take(ACTIVE_MOVE_FACTOR * context.settings.max_concurrent_moves)) {
         replicator.keep_active(timeline);
     }

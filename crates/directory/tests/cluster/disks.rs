@@ -377,6 +377,30 @@ fn rolled_back_directory_continues_from_the_latest_map() {
 }
 
 #[test]
+fn emptied_disk_gets_a_vat_whose_move_to_it_was_rolled_back() {
+    let (mut cluster, vats, nodes) = start_cluster(3, 1);
+    let (vat, copied_nodes, added_node) = (vats[0], &nodes[..2], cluster.get_replicas(TimelineId::DIRECTORY)[2]);
+    cluster.run_for(5 * SECOND);
+    let old_disks = Vec::from_iter(copied_nodes.iter().map(|&node| (node, cluster.save_disk(node))));
+    cluster.crash_node(nodes[2]);
+    let replicas = [copied_nodes, &[added_node]].concat();
+    let request = DirectoryRequest::MoveTimeline { timeline: vat, replicas };
+    cluster.wait_until(30 * SECOND, |cluster| cluster.ask::<Progress>(request.clone()).unwrap().is_complete);
+
+    crash_nodes(&mut cluster, &[copied_nodes, &[added_node]].concat());
+    cluster.erase_disk(added_node);
+    cluster.start_node(added_node);
+    for (node, disk) in old_disks {
+        cluster.restore_disk(node, disk);
+        cluster.start_node_on_copy(node);
+    }
+    accept_rollback(&mut cluster);
+    cluster.wait_until(30 * SECOND, |cluster| !cluster.get_status().under_replicated_timelines.contains(&vat));
+    cluster.crash_node(copied_nodes[0]);
+    assert_eq!(cluster.read_row(vat, &Key::new(KeySpace::VatClaim)), Row::from_value(&vat.0.to_le_bytes()));
+}
+
+#[test]
 fn node_that_missed_a_rollback_discards_its_later_map() {
     for seed in 0..4 {
         let (mut cluster, nodes) = (Cluster::start(3, seed), [1, 2, 3].map(NodeId));
