@@ -14,12 +14,13 @@ A commit was admitted by the bytes of its written values. So these counted as sm
 ## Fix
 
 The result of a background job is admitted by its writes, keys, column names and scan bounds, also if the call has failed, since its reads are validated too.
-A result with more than 256 KiB of keys takes that path whatever its step cost, which omits the keys of rows. An inline execution is bounded by its heap of 4 MiB.
+A result with more than 256 KiB of keys takes that path whatever its step cost, which omits the keys of rows. An inline execution that returns is admitted by its keys too; one that fails is bounded by its heap of 4 MiB.
 The script peaked at 880 MiB with 18 commits, in a development build.
 
 ## Test
 
-`the_keys_of_reads_count_toward_the_size_of_a_commit` in `crates/transaction/src/executor/background.rs`.
+`the_keys_of_reads_count_toward_the_size_of_a_commit` in `crates/transaction/src/executor/background.rs`, and
+`inline_call_with_many_keys_is_admitted_as_a_large_commit` in `crates/simulator/tests/scenarios/large_commits.rs`.
 
 ## Cost
 

@@ -186,3 +186,28 @@ fn a_large_attempt_sends_few_parts_ahead_of_their_receiver() -> TestResult {
     expect_commit(&mut simulation, task)?;
     simulation.verify()
 }
+
+/// The call of 6 MB leaves no room for another large commit, and the bounds of 8,000 scans make one large.
+#[test]
+fn inline_call_with_many_keys_is_admitted_as_a_large_commit() -> TestResult {
+    for (scan_count, is_large) in [(10, false), (8000, true)] {
+        let mut simulation = start_cluster_with(|settings| {
+            settings.transaction.memory = MemoryBudget::new(64 << 20, || 0);
+            settings.transaction.max_step_cost = 1 << 20;
+        })?;
+        let receiver = simulation.find_leader(B)?;
+        let sends = (0..30).map(|_| create_large_send(&mut simulation, B)).collect();
+        simulation.cluster.set_paused(receiver, true);
+        let (_, large_task) = simulation.submit_call(A, sends);
+        simulation.run_for(Duration::from_millis(20))?;
+        let create_scan =
+            |start| Step::Scan { timeline: A, start, end: start + 1, limit: 1, is_reverse: false, is_removing: false };
+        let scans = (0..scan_count).map(|index| create_scan(2 * index));
+        let (_, task) = simulation.submit_call(A, scans.chain([append(A, 1)]).collect());
+        simulation.run_for(Duration::from_millis(20))?;
+        assert_eq!(simulation.clients.pending_task_count(), 1 + usize::from(is_large), "scan_count={scan_count}");
+        simulation.cluster.set_paused(receiver, false);
+        assert_eq!(wait_for_errors(&mut simulation, &[large_task, task])?, [None; 2]);
+    }
+    Ok(())
+}

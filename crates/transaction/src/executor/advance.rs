@@ -206,7 +206,8 @@ impl Executor {
                     // The background lane waits for the end of the backlog.
                     return self.handle_execution(context, transaction, Execution::OverBudget, workspace, freshness);
                 }
-                if let Err(failure) = self.admit_commit(context, &mut transaction, written_bytes) {
+                let commit_bytes = written_bytes + workspace.get_key_byte_count();
+                if let Err(failure) = self.admit_commit(context, &mut transaction, commit_bytes) {
                     return self.refuse(context, transaction, failure);
                 }
                 self.submit(context, transaction, workspace, Ok(result), freshness);
