@@ -201,3 +201,178 @@ RUN WITHOUT A FIND
 NOT RUN
 - Nested migrations (d565db72) were only read. So were the reservations of tasks.
 ```
+
+## The core, on 945662b2
+
+```text
+LEADS (all on 945662b2)
+1. A deploy under 300 clients whose calls use the same 40 outdated objects cut the rate to 4 to 220 a second for 4 s; 0.4.0 had no dip (recovery_load.py --method wide --event upgrade --accounts 200 --clients 300, one run).
+   Each caller starts its own upgrades, without permits. Bursts of up to 3,000 such requests did not show it (burst_load.py).
+2. A hot object whose migrate has a long loop commits almost nothing for 12 s after the deploy, and for 6 s on 0.4.0 (recovery_load.py --method plain --event upgrade --work 30000000, one run). By reading, every caller first runs it in memory.
+3. By reading: the upgrades of one call run concurrently, and a failure stays cached, so a migrate that depends on an earlier one's effect can abort the call although it would now succeed.
+4. By reading: an idle vat with stalled work has its timers in the queue of retries, behind all other stalled vats (replication/src/replica/idle_index.rs, get_schedule).
+5. By reading: paused_leader_commits_earlier_code may need only the pause, if the elections of many vats take over 2 s.
+6. With 32,000 timers that need a lost vat, 20,052 had run 70 s after its return, and the resident size reached 298 MiB with a budget of 256 (stalled_scale_load.py timer 32000, on 2 cores).
+7. Not run: relays, power loss, the native clients, G13, G20, a restart after returned_vat_stops_cluster_with_stalled_handlers, and a deploy whose search meets a message that stays stalled in an idle vat.
+
+RUN WITHOUT A FIND
+- lifecycle_load.py (new): messages, timers, cancellations, dead letters, transfers, audits, code versions and migrations that call other vats. 8 runs, 85,000 requests, about 330 faults and operations on 3 to 7 nodes:
+  kills, pauses, cuts, empty disks, moves, node add and drain, shard counts, idle vats, deploys. `--corrupt 1` is rejected, and that was its run's only problem.
+- zone_move_load.py (new): 3 runs, 26,000 answers, 2,500 finished moves between 3 and 5 replicas, 50 failures of a domain or node. Every vat kept committing, and nothing was lost or stale.
+- The earlier replay_load.py: 11 rounds, 50,697 requests, 41 faults.
+- stalled_idle_load.py (new): stalled messages and dead letters of idle vats through a deploy, a restore, restarts with other shards, empty disks and drains. All arrived once and in order.
+- lost_vat_upgrade_load.py (new): 288 requests on outdated objects beside a lost vat. All were right except those of unused_upgrade_needs_lost_vat.
+- The loads use the partitions of open/harness.py. harness_cuts_links.py was not run again; the cut decides paused_leader_commits_earlier_code against its control, and deploys named isolated nodes.
+```
+
+## Clients, on 945662b2
+
+```text
+Binary 945662b2, compared with 0.4.0 and its npm package (47dcc6f5).
+
+LEADS
+1. Seen with 0.4.0 too: when the client's link to a leader is cut, the Node.js client's requests in flight wait 4.4 s for the disconnect, although a detour opens sooner (delivery.ts, #sendOrSearch).
+2. Seen: a finished import of 0.4.0 whose rows have tokens, empty rows or unnamed columns is refused as having "other rows" when the new command repeats it. The advice to pass a new --id would import all rows again. The changelog names only unfinished imports.
+3. By reading: since half_close(true), a request whose client has gone runs until timeout_ms or wait_ms with its body's permit. Abandoned long polls with large cursors can fill the body budget.
+4. By reading: browser calls now need TransformStream and response.body (transport.ts, #fetchAnswer). On a host with only a plain fetch, a committed call would time out.
+5. By reading: a browser client with one URL (a load balancer) now waits its whole timeout on an isolated node, by the cause of lost_vat_blocks_browser_calls_of_others.
+6. By reading: a follower with `timelines` keeps all listed vats active, without pages. The TypeScript follower clones its whole cursor for every 64 vats (16,000 vats: 15 s).
+7. Seen once: with one of three nodes paused and 15,000 idle vats, the HTTP follower catches up at about 170 turns a second.
+8. http-api.md, Limits, still gives 400 for a body that takes over 60 s. It is 504.
+9. Measured: with 532,000 vats a cursor has 21.6 MB, so /v1/record would answer 413 from about 620,000 vats (not reached). Both searches for the end succeeded there, in 238 s.
+
+RUN WITHOUT A FIND
+- open/clients/watch_load.py with results of up to 900 KB, nodes of 384 MiB, changing shard counts, a proxy that repeats, cuts, stalls and replaces responses, and alternating polls and streams: 5 runs, 3 of them with a mix of 0.4.0 and new nodes; about 125 faults and 27,000 commits.
+- import_load.py: 119 imports, each killed and run concurrently, under 25 faults, deploys and rotations. Each row once.
+- Imports and repeats after 26, 52 and 80 hours (libfaketime), and after replaceRef. 14 CSV and JSON Lines shapes.
+- record_load.py: 2 runs, 46 restarts, shard count changes and drains with idle vats; 108 searches; both followers got each of 3,360 calls once.
+- The end of the record on 20,000 vats under calls, vat creation and restarts: 4 ends, none early or late. Cursors after accept-rollback with idle vats: 12 of 12 correct.
+- 1,500 random values: /v1/watch equals /v1/query byte for byte, also above 256 KiB (500).
+- A gateway with 3 shards that missed a key rotation: 12 rounds, 40,000 requests, no 403.
+- Idle vats through 11 kinds of fault in 5 kinds of request: as in 0.4.0. 300 watches of 6 MB on a detour: 127 MiB at most.
+- A third-party iframe with third-party cookies blocked gets its watches.
+
+NOT RUN: HTTPS, the Rust client as a library, the console, watches across a restore.
+```
+
+## The operator's tools, on 945662b2
+
+```text
+Binary: 945662b2. Paths are under crates/.
+
+LEADS, worst first
+1. second_rollback_hides_partial_transfers also showed on 6 nodes, with 1 and 4 shards, when `timeline move` had put one vat on the three omitted nodes (2 of 2).
+   By reading, the reinstated vats can also have data of a deploy that the rollback has abandoned.
+2. If all clocks are behind for some seconds just after TIME, `--until TIME` has later calls (backup/src/archive/recovery.rs, `header.time <= time`). Seen once; see the note of until_omits_calls_after_clock_was_ahead.
+3. backup/src/salvage.rs (`searched_since`): if the last turn of every salvaged vat has a future time, the search begins too late. By reading.
+4. A list response of S3 that breaks off is not repeated, so a restore fails at once (2 of 2). docs/backup.md says that a failing request is repeated for 40 s.
+5. After a minute of S3 faults and restarts, the restorable point was still 11 to 15 s old 6 s after S3 had recovered. Once, on saturated cores; 13 other recoveries took at most 2.2 s or had ended by then.
+6. The files of this release's `cluster init` found no cluster on nodes of 0.4.0, which report lost data directories, because the permit has a second line (2 of 2).
+7. backup/src/archive/recovery.rs (`find_cluster_archive`): an archive.location that itself ends in the cluster's id is looked up one level too high. By reading.
+
+RUN WITHOUT A FIND (no seeded bug has shown that my checkers can fail, except the one for rollbacks, which found the bugs above)
+- Clusters that mix 0.4.0 and this release, with a random release at each restart: marketplace_load (2, with the bundle of either release), purchase_load, version_load and watch_load.
+  version_load and applications/upgrade_load with `upgrade finalize` attempted during their faults.
+- 4 runs of rolling_upgrade_load.py with empty disks, shard changes, added nodes and accept-rollback between upgrade and downgrade, and prunes that deleted 1,024 objects. In one, my drain of a third node was rightly refused.
+- 189 rollout steps by /ready on 3 to 5 nodes (empty, copied, old and dead nodes, shard changes, slow snapshots, moves), in which the next node stayed down until every probed vat had committed.
+- 7 chains of 5 recoveries, each from the previous recovered cluster, beginning on each earlier release. 14 salvages during moves. 3 runs of dead letters in idle vats through those operations.
+- 68 random rollbacks under transfers on 3 to 6 nodes; only close snapshots with shards hid a partial transaction. 6 rollbacks with reused deploy numbers kept no abandoned code.
+- 10 unchanged deploys over 0.4.0 with the newly guarded types; 8 combinations of expired permits; 16 forms of --until; MinIO behind a proxy that loses, delays and cuts responses.
+
+NOT REACHED: power loss, a hanging archive directory, the chart on Kubernetes (only read), J1, J9, J21, J22, and more than 100 vats.
+```
+
+## After the fixes to deploy checks, indexes, jobs and tasks
+
+```text
+On d597bacb (the first runs on 49816f49), compared with 0.4.0 where that is stated.
+
+SEEN, WITHOUT A SCRIPT
+1. If one task misses the dry run of a changed `Input` (shown with --check-limit 0), its queue refuses enqueueTask and claimTasks. The error says "convert every entry in `migrate`",
+   which a queue cannot. A hotfix to the union of both types repairs it, so a fix of hotfix_changes_task_input_unchecked must keep that.
+2. After `Input` loses a property, enqueueTask aborts for an object that still has it, although TypeScript allows it. That agrees with the docs.
+3. Adding an optional field now needs every vat: with an unavailable one it is refused after 30 s. 0.4.0 takes 1 s. --check-limit 0 passes, and starts a backfill. That belongs in the changelog.
+4. By the code: an application of 0.4.0 that indexes an accessor deploys, and then each first joinIndex aborts. That belongs in the changelog too.
+5. `Object.assign(this, { x: undefined })` hides a method `x` of a later deploy: `this.x()` is "not a function", while a client's call of `x` works. 0.4.0 calls the method.
+6. `{ k } | { k; note: number }` as a widening of `{ k }` is accepted over a stored undeclared `note: "x"`, as in 0.4.0.
+7. `vatline test`: a Uint8Array argument is 4 to 14 times slower (8 MiB: 4 s), and a string 4 to 8 times. The result of `"abc".match(/b/)` is now refused as an argument.
+8. If the vat of `replyTo` is unavailable until the task finishes, its `unknown` outcome never arrives. 0.4.0 delivers both. The docs say "at most once".
+
+RAN WITHOUT A FIND
+- About 110 sequences of deploys, each on 0.4.0, on the newest build and across the upgrade: template and mapped types, unions, counters, added methods and accessors,
+  removed fields that return as methods, forms of `migrate`, a map of 300,000 entries. Three sequences each over 0.2.0 and 0.3.0.
+- Jobs: 8 jobs over 300 vats with 16 kills and pauses (each object was visited once per job); 200 vats with 37 unavailable, with a cancellation; 600 vats with max_active_replica_count=80
+  (not verified that they were idle); arguments of up to 3 MB in `vatline test`.
+- Two rolling upgrades from 0.4.0 with a deploy, a job, tasks and an index after each node.
+- Indexes: 5,000 updates in one transaction, concurrent joins, updates that the index starts, throughput (equal to 0.4.0 within the noise).
+- Tasks: 20,000 in one transaction; 3,000 timeouts for unavailable vats; cancellation in the handler of `unknown`.
+- `vatline dev` with 7 saves and three --accept-change; 37 tests of `vatline test`; the examples of 0.4.0.
+
+NOT REACHED
+- Slow links: this kernel has no netem. Objects of 0.1.0: the harness of open/ writes memory_limit_bytes, which that release refuses.
+- Jobs in the status `failed`, `deploy --convert`, the compaction of earlier signatures, and closed pipes (only read).
+```
+
+## After the fixes to diverged replicas, rotations and recoveries
+
+```text
+Binaries: d597bacb, bdcf7dd7, f156bb43 and 0e6ff367. Paths are under crates/. The machine's load average was about 75, so times are rough.
+
+LEADS, worst first
+1. accept-rollback of the latest directories is much slower than in 0.4.0, and the cluster is unavailable for part of it. 4,000 idle vats: 0.9 s on 0.4.0, 17 s on 945662b2 or after SIGTERM,
+   and 25 to 29 s with the new search; 15,000 vats: 55 s and 115 s. With --without and 60 vats: 1.8 s and 10.8 s. --accept-partial does not skip the search,
+   and by reading its 300 s (backup/src/salvage.rs) end somewhere above 70,000 vats, after which the command refuses.
+2. docs/backup.md says that the restorable point continues if the uploads of a minority fail. With 2 of 5 nodes it stops (2 of 2), because they are a majority of some timelines.
+   Both nodes are degraded and lose their leaderships anyway. The same holds for one stalled node and one dead node of three.
+3. accept-rollback refused copies from one stop of 5 nodes with shards, moves and messages, because one transaction "may be partial" (once, 3 attempts; no call was running; the signal was not recorded).
+   18 simpler trials passed.
+4. Beside a diverged replica, a restarted healthy node logs the same conflict about six times for each timeline at level ERROR. After `node add`, 316 moves waited until the drain of the diverged node.
+5. While nodes of 0.4.0 remain, the new `rotate token` ends before a call with the old token commits (once). docs/rotation.md has no exception for that.
+6. After a rollback that undoes a drain, every `rotate` fails with "cluster.json lacks node=3". 0.4.0 does the same.
+7. By reading, a refutation that is still pending at a downgrade (replication/src/replicator/disk_state/shard_checks.rs) makes a repaired disk stale at the next upgrade.
+8. `status` named 194 diverged replicas 3 s after `upgrade finalize`, and 296 after a restart of all nodes with an archive (once; 3 further runs had constant counts). No call was lost.
+   In one other run a timeline had no leader at that moment, although only node 4 was diverged.
+9. `node drain` of a healthy node beside a diverged one did not end in 20 s (once), and `node drain` of the diverged node was then refused until a further node is added.
+
+RUN WITHOUT A FIND (no seeded bug has tested my checkers; rolling_upgrade_load.py found the idle spare)
+- upgrade_load without idle vats: 0.4.0, upgrade, downgrade, upgrade and finalize with shards, old disks and prune; 2 runs with 70 recoveries to random times under moves, kills and one wrong clock.
+  A fourth run passed its faults, and ended at an error of the load itself.
+- 2 runs of storage_load and 2 of rollback_load with 1 to 4 shards. No healthy replica was flagged as diverged in any run.
+- 18 restarts with other shard counts beside a dead or isolated peer, as fast as on 0.4.0.
+- About 100 rotations of tokens and keys under load, with pauses, kills and emptied nodes: no valid call failed, and no old token committed late.
+- 588 pairs of a backup and a key across random rotations: no key from the backup's time or later was refused.
+- 5 rollbacks across rotations; stalled uploads of one node with 1 to 4 shards, idle vats, moves and restarts; drains that were interrupted on 0.4.0, repeated, or of joining and dead nodes.
+- Beside diverged replicas: backups, salvages (also with a healthy node down), restarts, a recovery (by 945662b2), and `node add` with `node drain`.
+
+NOT REACHED: S3, power loss, hanging uploads, data of 0.1.0 to 0.3.0, damaged archives, watches and workers during rotations.
+```
+
+## After the fixes to races, leases, clocks and browsers
+
+```text
+Builds f156bb43, 0e6ff367 and acd84388, each beside release 0.4.0.
+
+LEADS
+- Further forms of summary_of_concurrent_jobs_aborts: one async function that awaits a shared Promise.all of the jobs (two such functions commit),
+  and a report that takes a "before" reading as a promise. A split job of three async calls whose last step is reordered also aborts now.
+- A producer and a consumer on a Counter with min 0 and max 2 commit on 0.4.0 and abort now. That is documented, and may belong in the changelog's breaking changes.
+- With syncs of 400 ms and idle vats, skip_to_end takes 10 to 12 s each time while a follower polls (0.4.0: 3 to 4 s after the first, since the
+  follower kept the vats active). Once it failed with "cannot count the turns of node=2: no answer within timeout=1s", on loaded cores. Not repeated.
+- With such disks, a follower gets 503 while a call activates an idle vat. 0.4.0 does too, but 9ce49d0b lets more vats be idle.
+- With one of 3 nodes down, skip_to_end with a cursor returned 200 about 10 s after one without a cursor returned 503. Seen once, not traced.
+- Two browser clients without a slot, with 8,000 watches each, left 255,000 held requests on the leader, and the node grew to 410 MB. No probe was refused.
+- With a node down, deploy takes 23 s at heartbeat_interval 5 s and 40 s at 10 s (0.4.0: 5 s), close to its limit of 45 s. A paused node was not tried at 10 s.
+- Not run: a leader of 0.4.0 with new followers during a deploy (it has no lease, and they now wait only 2 s);
+  links with long round trips (netem is not available); slewed clocks.
+
+WITHOUT A FIND
+- About 130 concurrent programs on both builds (p-map, p-limit, async-mutex, counters, prototypes, tryCall; up to 200,000 jobs and 2 million additions): no new limit_exceeded, none twice as slow.
+- Deploys under calls: 9 phases (pause, kill, slow disk, restart, cut) in 2 configurations (shards with idle vats; heartbeats of 2 s): no earlier code, no failed call.
+- A paused or cut leader with followers without a quorum: 15 deploys (shards, restarts, heartbeats of 50 ms and 1 s), no earlier code.
+- First calls of 60 new and 10 moved vats on 14 nodes with 2 shards: as fast as 0.4.0.
+- Timers with a node down: 27 steps of clock changes and restarts, all on time.
+- The record's clock: 42,000 sequential calls beside creations, moves, kills, shutdowns and activations, no reversal.
+- HTTP and TypeScript followers on 500 idle vats with shards, a dead node and a paused node: all 240 turns each, no error.
+- HTTP watches under 6 partitions and pauses; watch_load.py for 35 s with --idle --shards: no violation.
+- Searches of 500 idle vats with a dead or a paused node: found the call, with a warning, in 5 to 10 s like 0.4.0.
+```
