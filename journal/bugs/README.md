@@ -8,11 +8,14 @@
 - [Calls on healthy vats were refused for a window that a lost timeline had filled](admission/calls-shed-for-lost-stream-window.md)
 - [After a burst, transactions that shared a counter or a read committed almost nothing](admission/collapse-after-burst.md)
 - [A hot object starved in an overload of other vats, and a burst caused recoveries](admission/hot-vat-pays-for-its-node.md)
+- [A large commit was refused for as long as smaller ones overlapped](admission/large-commit-starves.md)
 - [Large prepares flooded a link](admission/large-prepares-flood-link.md)
+- [One large request made its shard refuse small ones](admission/large-request-fills-mailbox.md)
 - [Large writers delayed a quiet vat](admission/large-writers-delay-quiet-vat.md)
 - [An overloaded node refused the repeat of a call that committed](admission/overloaded-repeat-refused.md)
 - [A burst of queries stopped the calls on their objects](admission/queries-starve-calls.md)
 - [A few slow queries get most quick ones refused (partly open)](admission/query-windows-never-grow.md)
+- [The node's limit refused a quiet vat for its neighbor's wide calls](admission/quiet-vat-refused-for-permits.md)
 - [Quiet vats are refused in a burst of many others](admission/quiet-vats-refused-in-burst.md)
 - [Short waits for locks, or a distant second round, got most queries refused](admission/slow-rounds-shrink-query-windows.md)
 - [Calls that waited for a vat stopped the other calls of a hot object](admission/stream-window-held-by-waiting-calls.md)
@@ -39,6 +42,7 @@
 - [The `backup` command of 0.1.0 never ended](backup/old-backup-command.md)
 - [Release 0.2.0 restored a later backup, and corrupted it](backup/old-release-restores-new-backup.md)
 - [A backup with `--omit-cluster-key` could contain the key](backup/omitted-key-in-backup.md)
+- [One failed upload degraded a node whose uploads succeeded again](backup/one-failed-upload-degrades-node.md)
 - [One node that could not upload stopped the restorable point](backup/one-failing-uploader.md)
 - [Ordinary buckets, images and volumes stopped a backup](backup/ordinary-buckets-and-volumes.md)
 - [An object that 0.2.0 grew above 24 MiB failed every backup](backup/oversized-object-fails-backup.md)
@@ -117,10 +121,12 @@
 ## concurrency
 
 - [Additions to bounded counters committed although each serial order violates a bound](concurrency/additions-rely-on-interleaving.md)
+- [Opposite transfers read their counters, so their calls conflicted](concurrency/bounds-check-reads-counters.md)
 - [An earlier `set` of a map overwrote a later one](concurrency/earlier-map-write-overwrites-later-one.md)
 - [Three concurrent updates of a map entry lost one](concurrency/early-map-write-loses-update.md)
 - [Equal labels accepted a race that the counts had rejected](concurrency/equal-labels-hide-local-value.md)
 - [A harmless local flag in a migration aborted the call that started it](concurrency/harmless-race-aborts-migration.md)
+- [The rule for split jobs aborted summaries and queues](concurrency/job-rule-aborts-correct-programs.md)
 - [The executions with labels took a large call past the watchdog](concurrency/label-executions-exceed-watchdog.md)
 - [A correct program aborted because of a late constant](concurrency/late-constant-aborts-updates.md)
 - [A local cache aborted a correct call](concurrency/local-cache-aborts-reordered-writes.md)
@@ -164,6 +170,7 @@
 - [The deploy check trusted migrations that did not do the work](deploys/deploy-trusts-migration.md)
 - [A deploy relied on a leader's uncommitted rows](deploys/deploy-trusts-uncommitted-rows.md)
 - [A deploy relied on a deposed leader's search for messages](deploys/deposed-leader-omits-pending-message.md)
+- [A destroyed index refused the removal of its field, and of `Indexed`](deploys/destroyed-index-refuses-deploy.md)
 - [A destroyed task queue refused each change of its reply methods](deploys/destroyed-queue-keeps-reservations.md)
 - [A deploy exchanged the names in an array pattern of a pending timer](deploys/destructured-parameters-exchanged.md)
 - [A call aborted for rows that only its discarded execution needed](deploys/discarded-execution-fails-call.md)
@@ -193,6 +200,7 @@
 - [A hotfix skipped or repeated steps](deploys/hotfix-changes-steps.md)
 - [A step converted the new initializer of an idle object](deploys/idle-object-skips-initializer.md)
 - [An idle object missed a step, and the deploy was accepted](deploys/idle-object-skips-step.md)
+- [A migration of an index that changed a member left a stale entry](deploys/index-migration-leaves-stale-entry.md)
 - [An initializer kept the initial value of a new field that `migrate` filled](deploys/initializer-keeps-initial-value-of-new-field.md)
 - [An object missed an initializer that an earlier release had deployed](deploys/initializer-of-earlier-release-is-lost.md)
 - [A new initializer read a field that the same deploy converts](deploys/initializer-reads-field-of-same-deploy.md)
@@ -202,6 +210,7 @@
 - [A deploy renamed the base class of a running job, which skipped the remaining objects](deploys/job-loses-its-subclasses.md)
 - [A later initializer preceded an older step](deploys/late-initializer-precedes-old-step.md)
 - [A new method or accessor hid an undeclared stored field](deploys/member-hides-undeclared-field.md)
+- [An edit in the body of a method was refused as a change of a field's type](deploys/method-edit-changes-field-type.md)
 - [`migrate` read a method in place of an undefined field](deploys/method-hides-undefined-field.md)
 - [A migration read another object in the middle of its migration](deploys/migration-reads-unfinished-object.md)
 - [A migration ran within the transaction of its first caller](deploys/migration-runs-within-caller.md)
@@ -211,6 +220,7 @@
 - [A property with the same name hid a stale one](deploys/namesake-hides-stale-property.md)
 - [Nested migrations conflicted on additions to a Counter, and not on a stale read](deploys/nested-migrations-have-wrong-conflicts.md)
 - [A new optional property or field got a value that a caller had stored](deploys/new-optional-name-reads-undeclared-value.md)
+- [The check of a new optional property missed objects with enum flags, and the inputs of tasks](deploys/new-property-check-misses-values.md)
 - [A new subclass was not compared with the arguments of a running job](deploys/new-subclass-misreads-running-job.md)
 - [An old step creates an object that skips its migration](deploys/old-step-creates-unmigrated-object.md)
 - [An idle object missed the initializer of a field that became optional again](deploys/optional-field-misses-intermediate-initializer.md)
@@ -225,15 +235,18 @@
 - [A property changed to another enum of its field](deploys/property-changes-to-sibling-enum.md)
 - [A raised version was taken for a rollback](deploys/raised-version-as-rollback.md)
 - [A step that recomputed a stale nested property aborted](deploys/recomputed-property-aborts.md)
+- [The unchanged source over release 0.2.0 was refused with the remedy to deploy it first](deploys/refusal-names-unchanged-source.md)
 - [A refused deploy let a concurrent one remove a class that has objects](deploys/refused-deploy-ends-retirement.md)
 - [A deploy was reported as refused, and was installed](deploys/refused-deploy-is-installed.md)
 - [Edits of a method that steps call exhausted the size limit of a bundle](deploys/remote-dependencies-exhaust-bundle-limit.md)
 - [The history forgot a removed field whose name a migration assigned](deploys/removed-field-returns-stale.md)
 - [Removing a map made entries of another unreadable](deploys/removed-map-blocks-other-map.md)
+- [A renamed property of an entry was refused in every nested object](deploys/removed-name-refuses-unrelated-property.md)
 - [A removed field, property or enum value returned with another meaning](deploys/removed-name-returns.md)
 - [A removed overriding initializer precedes an initializer of the base class](deploys/removed-override-precedes-base-initializer.md)
 - [A migration left the members of a renumbered enum unconverted](deploys/renumbered-enum-left-unconverted.md)
 - [The answer to a repeated deploy had no summary of its dry run](deploys/repeated-deploy-has-no-dry-run.md)
+- [A deploy with `--accept-change` could not be repeated if a library had state](deploys/repeated-deploy-with-library-is-refused.md)
 - [A step that replaced the previous one passed for a rollback](deploys/replaced-step-taken-for-rollback.md)
 - [A deploy moved a rest parameter under a pending timer](deploys/rest-parameter-moves-under-timer.md)
 - [A deploy succeeded and was not installed](deploys/result-commits-without-its-edit.md)
@@ -249,6 +262,7 @@
 - [Stale values still reached the newer code after a rollback](deploys/stale-field-after-rollback.md)
 - [A stale total reached the newer code after a rollback](deploys/stale-total-after-rollback.md)
 - [A stale value replaced the initializer of a new field](deploys/stale-value-replaces-initializer.md)
+- [The check of `migrate` missed a call of `super.migrateX()`, and whitespace in a string](deploys/step-check-misses-edits.md)
 - [A copy of a stale element counted as its replacement](deploys/step-copies-stale-element.md)
 - [A step left a stale key whose value it had emptied](deploys/step-leaves-stale-key.md)
 - [An object missed a step if an earlier release had deployed the version that it skipped](deploys/step-of-earlier-release-is-skipped.md)
@@ -482,6 +496,7 @@
 ## replication
 
 - [A vat that became idle kept two replicas](replication/deactivation-skips-repair.md)
+- [The serials of a diverged replica removed or excluded healthy replicas](replication/diverged-replica-removes-healthy-one.md)
 - [Replicas that disagreed on a committed entry kept serving](replication/diverged-replicas-serve.md)
 - [A clock that ran fast fired timers early while a third node was down](replication/drifting-clock-fires-timers-early.md)
 - [Three bugs of idle vats](replication/idle-vats.md)
@@ -494,6 +509,7 @@
 - [A cluster of two nodes did not detect the step of a clock](replication/two-node-clock-step.md)
 - [A timeline with two voters never recovered from the loss of one](replication/two-voters.md)
 - [A wrong clock that only one peer contradicted fired timers](replication/unconfirmed-clock-fires-timers.md)
+- [An emptied node got no replica of a timeline whose move a rollback had undone](replication/undone-move-leaves-emptied-node-without-replicas.md)
 - [The start of a snapshot deleted the replica that it would replace](replication/unfinished-snapshot.md)
 - [A wrong clock counted again after an outage](replication/wrong-clock-after-outage.md)
 
@@ -578,6 +594,7 @@
 - [A rotation of the credential succeeded and left the leaked one working](secrets/second-credential-rotation.md)
 - [A secrets file that was lost during the upgrade from 0.2.0 revived a token](secrets/secrets-lost-at-upgrade.md)
 - [Logs, errors and the record showed tokens](secrets/tokens-in-output.md)
+- [A member whose drain a rollback had undone got no rotation](secrets/undone-drain-withholds-secrets.md)
 - [A watch with a replaced token got the data of a later error](secrets/watch-error-after-rotation.md)
 - [A task worker hung when its token was replaced during a call](secrets/worker-hangs-after-rotation.md)
 
@@ -588,6 +605,7 @@
 - [On 6 nodes, the loss of the hot timeline locked healthy accounts](streams/mirrors-on-sequencer-nodes.md)
 - [A sequencer that answered and could not decide kept its participants locked](streams/partial-partition-locks-connected-vat.md)
 - [A call that timed out was repeated as the youngest, and starved](streams/repeat-loses-its-age.md)
+- [Calls that were repeated after short timeouts made a hot object commit one call at a time (partly open)](streams/repeat-loses-its-locks.md)
 - [Three suspicions about streams](streams/stream-leads.md)
 - [A streamed call took an object above its size limit](streams/streamed-write-exceeds-object-limit.md)
 
@@ -635,6 +653,7 @@
 - [A call started after its timeout, when a partition ended](transactions/expired-call-runs.md)
 - [A failed call with `newVat` used up a spare](transactions/failed-call-uses-spare.md)
 - [A call that expired during the election of its idle vat was executed](transactions/held-call-gets-new-timeout.md)
+- [On slow disks, each attempt of a large call was aborted by its own timeout](transactions/large-call-on-slow-disks.md)
 - [A lost timeline left cells of healthy ones locked](transactions/locks-after-lost-timeline.md)
 - [A call that scanned up to `Date.now()` never committed](transactions/new-time-starves-retries.md)
 - [The orphaned prepare of a large call kept its locks for 10 s](transactions/orphaned-large-prepare.md)

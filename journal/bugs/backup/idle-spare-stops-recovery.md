@@ -1,6 +1,6 @@
 # A spare that was idle during a backup stopped every recovery at that backup
 
-**Found by** an independent tester, a model: `open/recent/idle_spare_stops_recovery_at_backup`. It was a regression of [the check against the backup](new-archive-continues-abandoned-backup.md), and in no release.
+**Found by** an independent tester, a model: `idle_spare_stops_recovery_at_backup`. It was a regression of [the check against the backup](new-archive-continues-abandoned-backup.md), and in no release.
 
 **Symptom.** `--until latest` exited with 0 and had only the backup. Every later `--until TIME` was refused.
 

@@ -1,6 +1,6 @@
 # One failed upload degraded a node whose uploads succeeded again
 
-**Found by** an independent tester, a model: `open/recent/one_failed_upload_degrades_node`. It was in no release.
+**Found by** an independent tester, a model: `one_failed_upload_degrades_node`. It was in no release.
 
 **Symptom.** With `upload_interval = "10s"`, a node was degraded for `stalled_uploads` 6 to 12 s after its only failure, and lost its leaderships.
 

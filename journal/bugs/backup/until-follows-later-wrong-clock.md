@@ -1,6 +1,6 @@
 # A later start with a clock that was behind moved `restore --until TIME`, or made it fail
 
-**Found by** an independent tester, a model: `open/recent/until_has_later_calls_after_boot_with_late_clock`, also with `--survivor`. It was a regression of [the handling of clock steps](until-stops-at-clock-step.md), and in no release.
+**Found by** an independent tester, a model: `until_has_later_calls_after_boot_with_late_clock`, also with `--survivor`. It was a regression of [the handling of clock steps](until-stops-at-clock-step.md), and in no release.
 
 **Symptom.** One node ran 30 s behind for 3 s, after TIME, and restarted with the correct clock. The recovery had all calls up to that restart. If the sole survivor of three nodes returned 16 s behind, a completely archived TIME was refused.
 

@@ -1,7 +1,7 @@
 # Opposite transfers read their counters, so their calls conflicted
 
 - **Finder:** an independent tester, a model.
-- **Script:** `open/recent/opposite_transfers_read_counters`.
+- **Script:** `opposite_transfers_read_counters`.
 
 ## Symptom
 

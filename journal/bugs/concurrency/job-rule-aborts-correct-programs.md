@@ -1,7 +1,7 @@
 # The rule for split jobs aborted summaries and queues
 
 - **Finder:** an independent tester, a model.
-- **Scripts:** `open/recent/summary_of_concurrent_jobs_aborts`, `open/recent/queue_for_each_key_aborts_after_refusal`.
+- **Scripts:** `summary_of_concurrent_jobs_aborts`, `queue_for_each_key_aborts_after_refusal`.
 
 ## Symptom
 

@@ -1,7 +1,7 @@
 # A destroyed index refused the removal of its field, and of `Indexed`
 
 - **Finder:** an independent tester, a model.
-- **Script:** `open/recent/destroyed_index_blocks_deploys`.
+- **Script:** `destroyed_index_blocks_deploys`.
 
 ## Symptom
 

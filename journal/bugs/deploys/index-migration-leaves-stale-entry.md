@@ -1,7 +1,7 @@
 # A migration of an index that changed a member left a stale entry
 
 - **Finder:** an independent tester, a model.
-- **Script:** `open/recent/migration_of_index_leaves_stale_entry`.
+- **Script:** `migration_of_index_leaves_stale_entry`.
 
 ## Symptom
 

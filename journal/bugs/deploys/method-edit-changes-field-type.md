@@ -1,7 +1,7 @@
 # An edit in the body of a method was refused as a change of a field's type
 
 - **Finder:** an independent tester, a model.
-- **Script:** `open/recent/method_edit_counts_as_change_of_type`.
+- **Script:** `method_edit_counts_as_change_of_type`.
 
 ## Symptom
 

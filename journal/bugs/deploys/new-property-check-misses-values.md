@@ -1,7 +1,7 @@
 # The check of a new optional property missed objects with enum flags, and the inputs of tasks
 
 - **Finder:** an independent tester, a model.
-- **Script:** `open/recent/enum_flags_hide_undeclared_property`. The case of tasks has none.
+- **Script:** `enum_flags_hide_undeclared_property`. The case of tasks has none.
 
 ## Symptom
 

@@ -1,7 +1,7 @@
 # The unchanged source over release 0.2.0 was refused with the remedy to deploy it first
 
 - **Finder:** an independent tester, a model.
-- **Script:** `open/recent/unchanged_source_of_release_0_2_is_refused`.
+- **Script:** `unchanged_source_of_release_0_2_is_refused`.
 
 ## Symptom
 

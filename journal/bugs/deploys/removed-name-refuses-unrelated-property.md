@@ -1,7 +1,7 @@
 # A renamed property of an entry was refused in every nested object
 
 - **Finder:** an independent tester, a model.
-- **Script:** `open/recent/removed_name_refuses_unrelated_property`.
+- **Script:** `removed_name_refuses_unrelated_property`.
 
 ## Symptom
 

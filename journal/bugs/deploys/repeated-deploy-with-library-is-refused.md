@@ -1,7 +1,7 @@
 # A deploy with `--accept-change` could not be repeated if a library had state
 
 - **Finder:** an independent tester, a model.
-- **Script:** `open/recent/repeated_deploy_with_library_is_refused`.
+- **Script:** `repeated_deploy_with_library_is_refused`.
 
 ## Symptom
 

@@ -1,7 +1,7 @@
 # The check of `migrate` missed a call of `super.migrateX()`, and whitespace in a string
 
 - **Finder:** an independent tester, a model.
-- **Script:** `open/recent/step_check_misses_edits`.
+- **Script:** `step_check_misses_edits`.
 
 ## Symptom
 

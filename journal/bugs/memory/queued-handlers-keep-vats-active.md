@@ -1,6 +1,6 @@
 # After the return of a lost vat, queued handlers kept the memory that they waited for
 
-**Found by** an independent tester, a model. **Script:** `open/recent/returned_vat_stops_cluster_with_stalled_handlers`.
+**Found by** an independent tester, a model. **Script:** `returned_vat_stops_cluster_with_stalled_handlers`.
 
 **Symptom.** 32,000 vats had a message whose handler needed a lost vat. When its nodes returned, two or three of five nodes refused every call for minutes.
 

@@ -1,6 +1,6 @@
 # The stalled messages and timers of many vats delayed the timers of others
 
-**Found by** an independent tester, a model. A regression of [the bounds on active vats](../memory/active-vats-exhaust-memory.md). **Script:** `open/recent/stalled_message_holds_back_timers`.
+**Found by** an independent tester, a model. A regression of [the bounds on active vats](../memory/active-vats-exhaust-memory.md). **Script:** `stalled_message_holds_back_timers`.
 
 **Symptom.** While 12,000 vats had a stalled message, their timers fired 12 to 37 s late.
 

@@ -1,6 +1,6 @@
 # The serials of a diverged replica removed or excluded healthy replicas
 
-**Finder:** an independent tester, a model. **Scripts:** `open/recent/shard_change_beside_diverged_replica_loses_leaders` and `open/recent/emptied_diverged_node_gets_no_replicas`. Both also have a cause in the directory.
+**Finder:** an independent tester, a model. **Scripts:** `shard_change_beside_diverged_replica_loses_leaders` and `emptied_diverged_node_gets_no_replicas`. Both also have a cause in the directory.
 
 **Symptom.** Beside a [diverged replica](diverged-replicas-serve.md), a move between the shards of a healthy node left timelines without a leader. In the deterministic cluster, a node with an emptied disk stayed under-replicated.
 

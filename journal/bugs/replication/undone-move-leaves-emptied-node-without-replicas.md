@@ -1,6 +1,6 @@
 # An emptied node got no replica of a timeline whose move a rollback had undone
 
-**Finder:** an independent tester, a model. **Script:** `open/recent/emptied_diverged_node_gets_no_replicas`.
+**Finder:** an independent tester, a model. **Script:** `emptied_diverged_node_gets_no_replicas`.
 
 **Symptom.** A node with [diverged replicas](diverged-replicas-serve.md) restarted with an empty disk. Those timelines kept two copies, `status` named no cause, and the node failed `/ready` for good.
 

@@ -1,6 +1,6 @@
 # A member whose drain a rollback had undone got no rotation
 
-**Finder:** an independent tester, a model. **Script:** `open/recent/member_after_undone_drain_accepts_replaced_token`. It was a regression of [withholding the secrets from drained nodes](drained-node-fetches-secrets.md), and in no release.
+**Finder:** an independent tester, a model. **Script:** `member_after_undone_drain_accepts_replaced_token`. It was a regression of [withholding the secrets from drained nodes](drained-node-fetches-secrets.md), and in no release.
 
 **Symptom:** after `node accept-rollback --without 3`, node 3 committed a replaced token, and the current one failed for the vats that it led.
 

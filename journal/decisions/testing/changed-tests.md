@@ -501,4 +501,4 @@ Nobody has reviewed these later changes:
 |---|---|---|
 | `restart_until` | It waits up to 1 s for a further checkpoint | `discarded_turns_are_counted_and_reported_as_a_gap` timed out once. By its log, each checkpoint preceded the elections, which a quick restart now delays |
 | `each_kind_keeps_80_percent_at_five_times_…` | **Weaker:** the p99 must return on 3 of 5 seeds, and stay within 4 times on all | Its seed flipped. 12 of 16 seeds passed at 945662b2, and 10 afterwards |
-| `check_and_sale_in_separate_calls_are_one_job` | The case of a check that only throws is removed | Its execution equals that of a correct queue |
+| `check_and_sale_in_separate_calls_are_one_job` | **Weaker:** the case of a check that only throws is removed | Its execution equals that of a correct queue |
