@@ -1,6 +1,6 @@
 # The state of the fixes after 0.4.0
 
-Testers, which are models, had shown 212 bugs of 0.4.0 with a script each. The scripts of 203 now pass, three of them as the replacements in `reproductions/replaced/`. The other 9 are in `reproductions/open/`, where CI expects them to fail.
+Testers, which are models, had shown 212 bugs of 0.4.0 with a script each. The scripts of 202 now pass, three of them as the replacements in `reproductions/replaced/`; all ran once more on an optimized build of 1399420a. The other 10 are in `reproductions/open/`, where CI expects them to fail.
 Further testers tried 0.4.0 and then each group of fixes, and left [leads](leads-after-0-4-0.md). They found 35 bugs before 945662b2, and 45 after it, of which 3 are open. Many were regressions of those fixes.
 A passing script does not end its kind: [the known issues](../../../docs/known-issues.md#others) list what each fix leaves, mostly without a test.
 
@@ -28,9 +28,10 @@ The run of 963 ms followed the builds, and its delay is not traced. A query of a
 | `repeat_after_acknowledgement_reads_undefined` | By reasoning only: the root cannot tell a deleted result from an unstored `undefined`. Marking each outcome would split the runs of a session for ever. Answering "expired" would be wrong for the repeated calls of existing clients. It needs a new kind of call |
 | `shard_count_change_exhausts_memory` | The gateway's routes and the block cache remain |
 | `accept_rollback_activates_all_idle_vats` | It passed its last three runs, in 38 to 115 s. By reading, the delay of deactivations makes 35 s the minimum |
+| `quiet_vat_refused_for_neighbor_permits` | It passed three times after its fix. On the optimized build, 1 of 5 runs had a refusal, of 1 call in 139. That is not traced |
 | `restarts_with_full_spool_exceed_memory` | Not attempted. The plan is to give no allowance and no reserve once the unfinished checkpoints exceed twice their limit |
 | `messages_of_migration_refuse_senders` | A rule that admits the messages of an upgrade was written, and has never run |
-| `hot_object_stays_slow_with_short_timeouts` | [One cause](../../bugs/streams/repeat-loses-its-locks.md) is fixed. It then passed once and failed once |
+| `hot_object_stays_slow_with_short_timeouts` | [One cause](../../bugs/streams/repeat-loses-its-locks.md) is fixed. It then passed once and failed twice, once on an optimized build |
 | `relayed_check_still_oversells` | The result passes through a variable. [A wider rule](../../bugs/concurrency/job-rule-aborts-correct-programs.md) aborted correct programs |
 | `search_fails_on_idle_vats_with_slow_disks` | Not attempted |
 
@@ -52,6 +53,7 @@ The run of 963 ms followed the builds, and its delay is not traced. A query of a
 ## Checks that are still to do
 
 - No tester has tried the fixes to permits, stalled handlers and backfills, nor the second fixes to races, tasks, deploy checks, recoveries and diverged replicas.
+- On that build, 41 of the 42 fixed finds passed once more. `shard_change_beside_diverged_replica_loses_leaders` did not reach its trigger.
 - Several tests [remain weaker](changed-tests.md) than in 0.4.0. Two simulator tests have no spare seed.
 - `vatline-simulator --effects --seed 300015` once left a call unanswered, on a build near d2449659. Seeds 770063940 of 47dcc6f5 and 57010674 of d97d768 are not traced.
 - `memory::large_messages_of_many_vats_for_one_are_all_handled` failed once at a load average of 80, and its message was not kept.
