@@ -558,6 +558,7 @@
 
 - [Requests without a valid token activated idle vats](secrets/anonymous-requests-activate-vats.md)
 - [`convert-tokens` silently skipped tokens](secrets/convert-tokens-skips.md)
+- [A default backup yielded the root token of the live cluster](secrets/default-backup-has-cluster-key.md)
 - [A deploy could overwrite a rotated root token](secrets/deploy-overwrites-root-token.md)
 - [A drained node fetched each new cluster key](secrets/drained-node-fetches-secrets.md)
 - [A node that was installed again confirmed retired secrets](secrets/empty-disk-confirms-secrets.md)

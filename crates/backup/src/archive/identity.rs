@@ -4,8 +4,9 @@
 //! and uses the location only while that has the same id. A bucket needs none, since it fails by itself.
 
 use std::{
-    fs::{self, File},
+    fs::{self, DirBuilder, File},
     io::{ErrorKind, Write},
+    os::unix::fs::DirBuilderExt,
     path::PathBuf,
 };
 
@@ -80,6 +81,9 @@ impl ArchiveIdentity {
                 result => result?,
             },
             ArchiveIdStep::Propose(id) => {
+                if let Location::Directory(path) = &self.location {
+                    create_archive_directory(path).with_context(|| format!("cannot create {}", path.display()))?;
+                }
                 _ = store.put(&PROPOSED_ID_FILE.into(), id.into()).await.map_err(convert_error)?
             }
             ArchiveIdStep::Commit(id) => {
@@ -92,6 +96,12 @@ impl ArchiveIdentity {
         let proposed_id = if error.is_some() { read_id(store, PROPOSED_ID_FILE).await? } else { None };
         Ok(ArchiveIdState { location: self.location.to_string(), error, has_expected_id, proposed_id })
     }
+}
+
+/// The archive has all rows and arguments, so only its owner and its group get access. Nodes may share just the group.
+fn create_archive_directory(path: &std::path::Path) -> Result<()> {
+    DirBuilder::new().recursive(true).mode(0o770).create(path)?;
+    Ok(path.canonicalize()?.ancestors().take(2).try_for_each(sync_directory)?)
 }
 
 async fn read_id(store: &dyn ObjectStore, file_name: &str) -> Result<Option<String>> {

@@ -4,7 +4,7 @@ mod key;
 
 use std::{ops::RangeInclusive, time::Instant};
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
 use indicatif::{HumanBytes, ProgressBar, ProgressStyle};
 use serde_json::json;
 use vatline_backup::{
@@ -32,9 +32,12 @@ pub struct Arguments {
     /// A new or empty directory, or s3://BUCKET/PREFIX.
     #[arg(value_name = "LOCATION")]
     location: Location,
-    /// Leave the cluster key out of a directory. A backup to S3 never has it.
+    /// Store the cluster key in the directory. Whoever can read that backup can forge any token of the cluster.
+    #[arg(long = "include-cluster-key", overrides_with = "_is_key_omitted")]
+    is_key_stored: bool,
+    /// Leave the cluster key out, which is the default.
     #[arg(long = "omit-cluster-key")]
-    is_key_omitted: bool,
+    _is_key_omitted: bool,
     /// Take each timeline that has no majority from a surviving replica, which can lack its last commits.
     #[arg(long = "salvage")]
     is_salvage: bool,
@@ -46,7 +49,11 @@ pub struct Arguments {
 }
 
 pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
-    let Arguments { location, is_key_omitted, is_salvage, omits_missing_timelines, cluster } = arguments;
+    let Arguments { location, is_key_stored, is_salvage, omits_missing_timelines, cluster, .. } = arguments;
+    ensure!(
+        !is_key_stored || matches!(location, Location::Directory(_)),
+        "the cluster key is never uploaded to S3: omit --include-cluster-key, and keep {CLUSTER_KEY_FILE} in a secret store"
+    );
     let mode = match (is_salvage, omits_missing_timelines) {
         (false, _) => BackupMode::Complete,
         (true, false) => BackupMode::Salvage,
@@ -54,7 +61,6 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     };
     let client = cluster.create_operator_client()?;
     let directory = ClusterDirectory::open(&cluster.directory)?;
-    let is_key_stored = !is_key_omitted && matches!(location, Location::Directory(_));
     let key_ring = key::read_latest_key(&client, &directory, is_key_stored, is_salvage).await;
     let key_ring = key_ring.context("no backup was made")?;
     // The status is slow if a node is silent, but one node's map can be behind.
@@ -90,7 +96,11 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
         eprintln!("Keep it private: its {CLUSTER_KEY_FILE} can forge any token of this cluster.");
     } else {
         let path = cluster.directory.join(CLUSTER_KEY_FILE);
-        eprintln!("Keep a copy of {} elsewhere: a restore needs it for tokens to work.", path.display());
+        eprintln!(
+            "This backup has no cluster key, and no token works after a restore without it. Keep a copy of {} in a secret \
+             store, apart from the backups, and update it after each rotation.",
+            path.display()
+        );
     }
     backup.salvage_report.iter().for_each(warn_of_partial_transactions);
     backup.salvage_report.iter().flat_map(|report| &report.unreadable_objects).for_each(warn_of_unreadable_objects);

@@ -57,7 +57,7 @@ pub struct Arguments {
     /// The first port. Each node takes two.
     #[arg(long, value_name = "PORT", default_value_t = DEFAULT_BASE_PORT, value_parser = clap::value_parser!(u16).range(1..))]
     base_port: u16,
-    /// The latest cluster.key of the backed-up cluster. The one in the backup undoes every later rotation.
+    /// The latest cluster.key of the backed-up cluster. One that the backup includes undoes every later rotation.
     ///
     /// The new cluster serves only operators until `vatline cluster open`.
     #[arg(long = "cluster-key", value_name = "FILE")]

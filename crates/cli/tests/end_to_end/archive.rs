@@ -177,6 +177,7 @@ fn a_single_node_keeps_its_turns_until_the_mounted_archive_is_initialized() {
         assert_eq!(cluster.run_json(&["archive", "init"])["is_created"], expected);
     }
     wait_until(|| count_credits() == 1 && !has_warning());
+    assert_eq!(std::os::unix::fs::MetadataExt::mode(&fs::metadata(&archive_path).unwrap()) & 0o007, 0);
 
     cluster.run(&["cluster", "stop"]);
     fs::rename(&archive_path, cluster.path.join("unmounted")).unwrap();

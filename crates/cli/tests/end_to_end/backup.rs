@@ -55,7 +55,7 @@ pub fn restore_cluster(backup_path: &str, node_count: u16, extra_arguments: &[&s
     cluster
 }
 
-/// Uses the key in the backup, unless `extra_arguments` choose one.
+/// Uses the key that `--include-cluster-key` has stored in the backup, unless `extra_arguments` choose one.
 pub fn restore_without_opening(backup_path: &str, node_count: u16, extra_arguments: &[&str]) -> TestCluster {
     let (cluster, base_port) = (TestCluster::new(), reserve_ports(2 * node_count).to_string());
     let arguments = ["restore", backup_path, "--nodes", &node_count.to_string(), "--base-port", &base_port];
@@ -145,7 +145,7 @@ fn a_backup_under_load_restores_exactly_on_another_size() {
         let start_count = payments.lock().unwrap().len();
         wait_until(|| payments.lock().unwrap().len() > start_count + 1000);
         let (path, earlier) = (get_backup_path(&cluster, name), payments.lock().unwrap().clone());
-        cluster.run(&["backup", &path]);
+        cluster.run(&["backup", &path, "--include-cluster-key"]);
         (path, earlier, payments.lock().unwrap().clone())
     };
     let backups = thread::scope(|scope| {
@@ -176,7 +176,7 @@ fn a_restored_node_that_loses_its_disk_is_rebuilt() {
     let cluster = TestCluster::start(1);
     cluster.deploy_bank();
     let (account, path) = (cluster.open_account(70), get_backup_path(&cluster, "backup"));
-    cluster.run(&["backup", &path]);
+    cluster.run(&["backup", &path, "--include-cluster-key"]);
     let restored = restore_cluster(&path, 3, &[]);
     restored.run(&["cluster", "stop", "--node", "1"]);
     fs::remove_dir_all(restored.read_node(1)["data_directory"].as_str().unwrap()).unwrap();
@@ -199,7 +199,7 @@ fn a_lost_majority_is_salvaged_only_on_request() {
 
     let timeline = parse_token(&account).unwrap().reference.timeline;
     cluster.allow_salvage();
-    let summary = cluster.run_json(&["backup", &path, "--salvage"]);
+    let summary = cluster.run_json(&["backup", &path, "--salvage", "--include-cluster-key"]);
     assert!(summary["salvaged_timelines"].as_array().unwrap().contains(&json!(timeline)), "{summary}");
     assert_eq!(restore_cluster(&path, 3, &["--accept-salvage"]).run(&["query", &account, "getBalance"]), "70");
 }
@@ -218,7 +218,8 @@ fn a_salvage_omits_a_vat_without_a_replica_only_on_request() {
 
     cluster.allow_salvage();
     cluster.assert_failure(&["backup", &path, "--salvage"], "--omit-missing-timelines");
-    let summary = cluster.run_json(&["backup", &path, "--salvage", "--omit-missing-timelines"]);
+    let summary =
+        cluster.run_json(&["backup", &path, "--salvage", "--omit-missing-timelines", "--include-cluster-key"]);
     assert!(summary["salvaged_timelines"].as_array().unwrap().contains(&json!(timelines[1])), "{summary}");
     let restored = restore_cluster(&path, 1, &["--accept-salvage"]);
     assert_eq!(restored.run(&["query", &accounts[0], "getBalance"]), "70");
@@ -253,7 +254,7 @@ fn a_salvage_names_its_partial_transaction_and_is_restored_only_on_request() {
 
     let path = get_backup_path(&cluster, "backup");
     cluster.allow_salvage();
-    let report = &cluster.run_json(&["backup", &path, "--salvage"])["salvage"];
+    let report = &cluster.run_json(&["backup", &path, "--salvage", "--include-cluster-key"])["salvage"];
     let partial = report["partial_transactions"].as_array().unwrap().last().unwrap();
     assert_eq!(partial["missing_timelines"], json!([timelines[0]]), "{report}");
     assert_eq!(partial["turns"][0]["changes"][0]["value"], 35, "{report}");
@@ -286,7 +287,7 @@ fn a_salvage_has_the_commits_that_only_a_copy_of_the_files_holds() {
     wait_until(|| cluster.run_json(&["status"])["unavailable_timelines"].as_array().unwrap().contains(&timeline));
 
     cluster.allow_salvage();
-    let summary = cluster.run_json(&["backup", &path, "--salvage"]);
+    let summary = cluster.run_json(&["backup", &path, "--salvage", "--include-cluster-key"]);
     assert!(summary["salvaged_timelines"].as_array().unwrap().contains(&timeline), "{summary}");
     assert_eq!(restore_cluster(&path, 3, &["--accept-salvage"]).run(&["query", &account, "getBalance"]), "77");
 }
@@ -297,7 +298,7 @@ fn damaged_backups_and_wrong_keys_are_refused() {
     cluster.deploy_bank();
     let (account, path) = (cluster.open_account(70), get_backup_path(&cluster, "bäck up"));
     let directory = Path::new(&path);
-    cluster.run(&["backup", &path]);
+    cluster.run(&["backup", &path, "--include-cluster-key"]);
     assert_eq!(directory.join("cluster.key").metadata().unwrap().permissions().mode() & 0o777, 0o600);
     cluster.assert_failure(&["backup", &path], "already holds a backup");
     cluster.assert_failure(&["backup", cluster.path.to_str().unwrap()], "is not empty");
@@ -350,11 +351,26 @@ fn damaged_backups_and_wrong_keys_are_refused() {
 }
 
 #[test]
+fn a_default_backup_yields_no_token_and_names_the_key_to_keep() {
+    let cluster = TestCluster::start(1);
+    cluster.deploy_bank();
+    for (name, options) in [("backup", &[][..]), ("salvage", &["--salvage"])] {
+        let path = get_backup_path(&cluster, name);
+        let output = cluster.try_run(&[&["backup", &path], options].concat());
+        assert!(output.status.success(), "{output:?}");
+        assert!(!Path::new(&path).join("cluster.key").exists());
+        assert!(String::from_utf8_lossy(&output.stderr).contains(cluster.path.join("cluster.key").to_str().unwrap()));
+        TestCluster::new().assert_failure(&["restore", &path], "has no cluster.key");
+    }
+    cluster.assert_failure(&["backup", "s3://bucket/backup", "--include-cluster-key"], "never uploaded");
+}
+
+#[test]
 fn a_vat_that_is_newer_than_the_backup_gets_final_answers() {
     let cluster = TestCluster::start(1);
     cluster.deploy_bank();
     let location = cluster.temporary_directory.path().join("backup");
-    cluster.run(&["backup", location.to_str().unwrap()]);
+    cluster.run(&["backup", location.to_str().unwrap(), "--include-cluster-key"]);
     let accounts: Vec<_> = (0..16).map(|_| cluster.open_account(1)).collect();
     let restored = restore_cluster(location.to_str().unwrap(), 3, &[]);
     let last_timeline = cluster.run_json(&["locate", &accounts[15]])["timeline"].as_u64();
@@ -380,7 +396,7 @@ fn a_reference_into_a_vat_that_is_newer_than_the_backup_is_destroyed_for_every_u
     cluster.run(&["deploy", LEDGER_PATH]);
     let open_account = || cluster.run(&["call", "root", "openAccount"]);
     let (sender, receiver, path) = (open_account(), open_account(), get_backup_path(&cluster, "backup"));
-    cluster.run(&["backup", &path]);
+    cluster.run(&["backup", &path, "--include-cluster-key"]);
     let get_timeline = |account: &String| cluster.run_json(&["locate", account])["timeline"].as_u64();
     let mut newer: Vec<_> = (0..16).map(|_| open_account()).collect();
     newer.sort_by_cached_key(get_timeline);
@@ -407,7 +423,7 @@ fn a_restored_node_ignores_the_known_members_of_the_old_cluster() {
     let cluster = TestCluster::start(1);
     cluster.deploy_bank();
     let (account, path) = (cluster.open_account(70), get_backup_path(&cluster, "backup"));
-    cluster.run(&["backup", &path]);
+    cluster.run(&["backup", &path, "--include-cluster-key"]);
     cluster.run(&["node", "add", "--no-start", "--port", &reserve_ports(2).to_string()]);
     let old_members = fs::read_to_string(cluster.path.join("nodes/2/known-members.json")).unwrap();
     let members_of_earlier_release = old_members.replace("cluster_id", "unknown_field");
@@ -440,7 +456,7 @@ fn a_backup_needs_no_link_to_a_node_that_its_peers_reach() {
     start_command.kill().unwrap();
     start_command.wait().unwrap();
 
-    cluster.run(&["backup", &path]);
+    cluster.run(&["backup", &path, "--include-cluster-key"]);
     assert_eq!(restore_cluster(&path, 1, &[]).run(&["query", &account, "getBalance"]), "70");
 }
 
@@ -458,6 +474,6 @@ fn a_row_that_is_read_in_several_parts_is_restored_whole() {
     cluster.run(&["deploy", &source_path]);
     cluster.run(&["call", "root", "fill"]);
     let path = get_backup_path(&cluster, "backup");
-    cluster.run(&["backup", &path]);
+    cluster.run(&["backup", &path, "--include-cluster-key"]);
     assert_eq!(restore_cluster(&path, 1, &[]).run(&["query", "root", "check"]), "true");
 }

@@ -63,7 +63,7 @@ fn backup_and_record_have_the_turns_of_idle_vats() {
     let users = create_idle_users(&cluster);
     cluster.run(&["dead-letters", "list"]);
     let backup_path = cluster.temporary_directory.path().join("backup");
-    cluster.run(&["backup", backup_path.to_str().unwrap()]);
+    cluster.run(&["backup", backup_path.to_str().unwrap(), "--include-cluster-key"]);
     tokio::runtime::Runtime::new().unwrap().block_on(async {
         let client = Client::new(ClientConfig::load(&cluster.path).unwrap()).unwrap();
         let (mut follower, mut addition_count) = (client.follow_record(Default::default(), None), 0);

@@ -126,7 +126,7 @@ fn one_response_carries_many_watches_and_a_restored_cluster_serves_them() {
     }
 
     let backup_path = cluster.temporary_directory.path().join("backup");
-    cluster.run(&["backup", backup_path.to_str().unwrap()]);
+    cluster.run(&["backup", backup_path.to_str().unwrap(), "--include-cluster-key"]);
     cluster.run(&["cluster", "stop"]);
     assert_eq!(response.read_field("data"), None);
     let restored = restore_without_opening(backup_path.to_str().unwrap(), 1, &[]);

@@ -115,7 +115,7 @@ fn a_cursor_survives_one_old_disk_and_no_restore() {
     follow_to_deposit(&cluster, cursor.clone(), 1);
 
     let path = cluster.temporary_directory.path().join("backup");
-    let (path, key_path) = (path.to_str().unwrap(), path.join("cluster.key"));
+    let (path, key_path) = (path.to_str().unwrap(), cluster.path.join("cluster.key"));
     cluster.run(&["backup", path]);
     let restored = restore_cluster(path, 1, &["--cluster-key", key_path.to_str().unwrap()]);
     assert_refusal(&restored, &cursor, "belongs to cluster_id");

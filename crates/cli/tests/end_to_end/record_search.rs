@@ -34,7 +34,7 @@ fn a_history_fails_if_a_stopped_node_may_have_its_first_turns() {
     cluster.run(&["deploy", APPLICATION_PATH]);
     let [location, key_path] = ["backup", "backup/cluster.key"]
         .map(|name| cluster.temporary_directory.path().join(name).to_str().unwrap().to_owned());
-    cluster.run(&["backup", &location]);
+    cluster.run(&["backup", &location, "--include-cluster-key"]);
     // A backup has no turns, so the record of these nodes starts with a gap.
     let restored = crate::backup::restore_cluster(&location, 3, &["--cluster-key", &key_path]);
     restored.run(&["call", "root", "openPeriod"]);

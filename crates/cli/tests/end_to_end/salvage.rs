@@ -30,7 +30,7 @@ fn create_operator_client(cluster: &TestCluster) -> Client {
 fn query_salvaged_balance(cluster: &TestCluster, account: &str) -> String {
     cluster.allow_salvage();
     let path = cluster.temporary_directory.path().join("salvage");
-    cluster.run(&["backup", path.to_str().unwrap(), "--salvage", "--omit-missing-timelines"]);
+    cluster.run(&["backup", path.to_str().unwrap(), "--salvage", "--omit-missing-timelines", "--include-cluster-key"]);
     restore_cluster(path.to_str().unwrap(), 1, &["--accept-salvage"]).run(&["query", account, "getBalance"])
 }
 
@@ -183,8 +183,13 @@ fn a_salvage_names_an_old_transaction_of_a_vat_without_turns() {
 
     cluster.allow_salvage();
     let path = cluster.temporary_directory.path().join("salvage");
-    let report =
-        &cluster.run_json(&["backup", path.to_str().unwrap(), "--salvage", "--omit-missing-timelines"])["salvage"];
+    let report = &cluster.run_json(&[
+        "backup",
+        path.to_str().unwrap(),
+        "--salvage",
+        "--omit-missing-timelines",
+        "--include-cluster-key",
+    ])["salvage"];
     assert_eq!(report["partial_transactions"][0]["missing_timelines"], json!([timeline]), "{report}");
 }
 
@@ -216,8 +221,13 @@ fn a_salvage_finds_the_turns_in_the_log_of_a_refuted_disk() {
 
     cluster.allow_salvage();
     let path = cluster.temporary_directory.path().join("salvage");
-    let report =
-        &cluster.run_json(&["backup", path.to_str().unwrap(), "--salvage", "--omit-missing-timelines"])["salvage"];
+    let report = &cluster.run_json(&[
+        "backup",
+        path.to_str().unwrap(),
+        "--salvage",
+        "--omit-missing-timelines",
+        "--include-cluster-key",
+    ])["salvage"];
     assert!(report.is_object() && !report.to_string().contains("transfer"), "{report}");
 }
 
@@ -233,7 +243,13 @@ async fn a_vat_that_commits_during_a_move_to_lost_nodes_needs_no_salvage() {
     assert!(listed.split([',', ']']).all(|id| id.trim() != timeline.to_string()), "{errors}");
     cluster.allow_salvage();
     let path = cluster.temporary_directory.path().join("salvage");
-    let summary = cluster.run_json(&["backup", path.to_str().unwrap(), "--salvage", "--omit-missing-timelines"]);
+    let summary = cluster.run_json(&[
+        "backup",
+        path.to_str().unwrap(),
+        "--salvage",
+        "--omit-missing-timelines",
+        "--include-cluster-key",
+    ]);
     assert!(!summary["salvaged_timelines"].as_array().unwrap().contains(&json!(timeline)), "{summary}");
     let restored = restore_cluster(path.to_str().unwrap(), 1, &["--accept-salvage"]);
     assert_eq!(restored.run(&["query", &account, "getBalance"]), "77");

@@ -54,7 +54,13 @@ fn a_salvage_lists_the_objects_from_before_a_backfill_and_a_deploy_converts_them
 
     cluster.allow_salvage();
     let path = cluster.temporary_directory.path().join("salvage");
-    let summary = cluster.run_json(&["backup", path.to_str().unwrap(), "--salvage", "--omit-missing-timelines"]);
+    let summary = cluster.run_json(&[
+        "backup",
+        path.to_str().unwrap(),
+        "--salvage",
+        "--omit-missing-timelines",
+        "--include-cluster-key",
+    ]);
     let expected = json!([{"generation": "Item", "object_count": 1, "timelines": [timeline]}]);
     assert_eq!(summary["salvage"]["unreadable_objects"], expected);
     let restored = restore_cluster(path.to_str().unwrap(), 1, &["--accept-salvage"]);

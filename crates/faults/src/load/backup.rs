@@ -72,7 +72,7 @@ impl Load {
             "restore".to_owned(),
             location.display().to_string(),
             format!("--hosts-file={}", hosts.display()),
-            format!("--cluster-key={}/cluster.key", location.display()),
+            format!("--cluster-key={}/cluster.key", self.operator.cluster_directory.display()),
         ];
         if files.is_recovery {
             arguments.push(format!("--archive={}/archive", self.operator.cluster_directory.display()));

@@ -22,7 +22,7 @@ fn start_ledger() -> (TestCluster, [String; 3]) {
 
 fn take_backup(cluster: &TestCluster) -> String {
     let path = cluster.temporary_directory.path().join("backup").to_str().unwrap().to_owned();
-    cluster.run(&["backup", &path]);
+    cluster.run(&["backup", &path, "--include-cluster-key"]);
     path
 }
 

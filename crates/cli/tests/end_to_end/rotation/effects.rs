@@ -189,14 +189,14 @@ fn a_backup_refuses_an_outdated_key_and_that_of_another_cluster() {
 
     fs::remove_file(rotation_path).unwrap();
     let location = cluster.temporary_directory.path().join("outdated");
-    let arguments = ["backup", location.to_str().unwrap(), "--omit-cluster-key"];
+    let arguments = ["backup", location.to_str().unwrap(), "--include-cluster-key"];
     for key in [first_key, "07".repeat(32)] {
         fs::write(&key_path, key).unwrap();
-        cluster.assert_failure(&arguments, "is not the cluster's latest key");
+        cluster.assert_failure(&arguments[..2], "is not the cluster's latest key");
     }
     fs::write(&key_path, second_key).unwrap();
-    cluster.assert_failure(&arguments[..2], "is not the cluster's latest key");
-    cluster.run(&arguments);
+    cluster.assert_failure(&arguments, "is not the cluster's latest key");
+    cluster.run(&arguments[..2]);
     fs::write(&key_path, latest_key).unwrap();
     take_backup(&cluster, "latest");
 }

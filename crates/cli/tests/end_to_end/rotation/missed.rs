@@ -153,7 +153,13 @@ fn a_survivor_that_missed_a_rotation_of_the_cluster_key_is_salvaged() {
     let _survivor = start_first_node_without_secrets(&cluster);
     cluster.allow_salvage();
     let backup_path = cluster.temporary_directory.path().join("backup");
-    cluster.run(&["backup", backup_path.to_str().unwrap(), "--salvage", "--omit-missing-timelines"]);
+    cluster.run(&[
+        "backup",
+        backup_path.to_str().unwrap(),
+        "--salvage",
+        "--omit-missing-timelines",
+        "--include-cluster-key",
+    ]);
 }
 
 #[test]

@@ -143,7 +143,7 @@ fn a_replaced_reference_stops_working_everywhere_and_loses_no_message() {
 
 fn take_backup(cluster: &TestCluster, name: &str) -> String {
     let path = cluster.temporary_directory.path().join(name).to_str().unwrap().to_owned();
-    cluster.run(&["backup", &path]);
+    cluster.run(&["backup", &path, "--include-cluster-key"]);
     path
 }
 

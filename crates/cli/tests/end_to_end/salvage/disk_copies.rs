@@ -54,7 +54,7 @@ fn an_accepted_copy_of_a_restored_node_that_has_run_briefly_founds_new_vats() {
     let original = TestCluster::start(1);
     original.deploy_bank();
     let path = original.temporary_directory.path().join("backup");
-    original.run(&["backup", path.to_str().unwrap()]);
+    original.run(&["backup", path.to_str().unwrap(), "--include-cluster-key"]);
     let cluster = restore_cluster(path.to_str().unwrap(), 1, &[]);
     cluster.open_account(1);
     cluster.run(&["cluster", "stop"]);
@@ -66,7 +66,11 @@ fn an_accepted_copy_of_a_restored_node_that_has_run_briefly_founds_new_vats() {
     cluster.run(&["cluster", "stop"]);
     cluster.run(&["cluster", "start"]);
     wait_until(|| cluster.run_json(&["status"])["leaderless_timeline_count"] == 0);
-    cluster.run(&["backup", cluster.temporary_directory.path().join("backup").to_str().unwrap()]);
+    cluster.run(&[
+        "backup",
+        cluster.temporary_directory.path().join("backup").to_str().unwrap(),
+        "--include-cluster-key",
+    ]);
 }
 
 #[test]

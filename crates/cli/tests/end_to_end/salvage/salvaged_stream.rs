@@ -122,7 +122,8 @@ fn a_salvage_lists_every_partial_payment_after_the_loss_of_a_sequencer_and_its_m
 
     cluster.allow_salvage();
     let path = cluster.temporary_directory.path().join("salvage");
-    let report = cluster.run_json(&["backup", path.to_str().unwrap(), "--salvage"])["salvage"].take();
+    let report =
+        cluster.run_json(&["backup", path.to_str().unwrap(), "--salvage", "--include-cluster-key"])["salvage"].take();
     let lists = ["partial_transactions", "uncertain_transactions"].map(|name| report[name].as_array().unwrap());
     let listed_tags: BTreeSet<_> = lists.into_iter().flatten().map(|entry| entry["tag"].as_str().unwrap()).collect();
     let listed_turns = lists.into_iter().flatten().flat_map(|entry| entry["turns"].as_array().unwrap());
