@@ -109,6 +109,7 @@
 - [A browser's watch of an unavailable vat delayed its new watches](clients/lost-vat-delays-new-browser-watches.md)
 - [A missing result read as `undefined`](clients/missing-result-reads-undefined.md)
 - [`/v1/query` answered an object for a method that returns nothing](clients/query-of-undefined.md)
+- [A repeat of an acknowledged call read `undefined`](clients/repeat-after-acknowledgement.md)
 - [A repeat was reported as refused, and the call committed](clients/repeat-reported-as-refused.md)
 - [A timeout of a few milliseconds blamed a healthy timeline](clients/short-timeout-blames-timeline.md)
 - [One slow client delayed the watches of all others](clients/slow-client-delays-other-watches.md)

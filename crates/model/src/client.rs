@@ -124,7 +124,7 @@ impl RequestBody {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum CallKind {
-    /// The client acknowledges the results that it receives. A result of `undefined` is not stored.
+    /// The client acknowledges the results that it receives. A later repeat gets none.
     Acknowledging,
     /// The result is stored for 24 hours with a digest of the request, so that anyone can repeat the call. A
     /// [`TransactionId::Keyed`] call always behaves in this way.

@@ -24,7 +24,7 @@ const MAX_WALL_TIME_AGE_MS: u64 = 100;
 /// How long the result of a call is stored.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Retention {
-    /// Until the client acknowledges it. `undefined` is not stored.
+    /// Until the client acknowledges it. A committed upgrade, which has no client, stores none.
     UntilAcknowledged,
     UntilExpired,
     /// The id is aborted by an outcome request, so there is no call to compare a repeat with.
@@ -72,10 +72,9 @@ impl Claim {
             if (invocation.kind, retention) != (InvocationKind::Upgrade, Retention::HANDLER_UPGRADE))
     }
 
-    /// Returns true if `verdict` is stored until the client acknowledges it.
-    pub fn needs_acknowledgement(&self, verdict: &Verdict) -> bool {
+    /// Returns true if the verdict is stored until the client acknowledges it.
+    pub fn needs_acknowledgement(&self) -> bool {
         matches!(self, Self::Outcome { retention: Retention::UntilAcknowledged, .. })
-            && verdict.as_deref() != Ok(ENCODED_UNDEFINED)
     }
 
     /// Returns the verdict that [`Self::record_verdict`] has written to the root's `footprint`.
@@ -109,7 +108,9 @@ impl Claim {
         let put = |value: Vec<u8>| Write::Put(Some(value[..].into()));
         match *self {
             Self::Outcome { id, retention } => {
-                let is_stored = retention != Retention::UntilAcknowledged || self.needs_acknowledgement(verdict);
+                let is_stored = !self.needs_acknowledgement()
+                    || invocation.kind != InvocationKind::Upgrade
+                    || verdict.as_deref() != Ok(ENCODED_UNDEFINED);
                 let request = (is_stored && retention != Retention::Cancellation).then(|| digest_request(invocation));
                 workspace.create_row(&address);
                 if is_stored {

@@ -10,7 +10,7 @@ fn one_timeline_call_has_bounded_work() {
         Marketplace::new(9, false).measure_work(BUSY_INTERVAL, |sale| Request::call(sale.right, "recordPlay", []));
     assert_work_within_bounds(
         work,
-        Work { allocation_count: 36, allocated_bytes: 16_500, logged_bytes: 1_100, sent_bytes: 770 },
+        Work { allocation_count: 43, allocated_bytes: 24_500, logged_bytes: 1_450, sent_bytes: 1_000 },
     );
 }
 

@@ -4,7 +4,8 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use vatline_model::{
-    ENCODED_UNDEFINED, ErrorCode, Execution, Failure, InvocationKind, Lane, Row, RowAddress, client::ResponseBody,
+    ClusterVersion, ENCODED_UNDEFINED, ErrorCode, Execution, Failure, InvocationKind, Lane, Row, RowAddress,
+    client::ResponseBody,
 };
 
 use super::{Executor, Guessing, Origin, Phase, Transaction, answers::Durability, reads::Reads, source::LocalSource};
@@ -33,7 +34,8 @@ impl Executor {
             };
             let answer = match *claim {
                 Claim::Outcome { id, retention } => {
-                    read_recorded_answer(leader.open_outcomes(context.host), &transaction, id, retention)
+                    let version = context.host.placement.get_cluster_version();
+                    read_recorded_answer(leader.open_outcomes(context.host), &transaction, id, retention, version)
                 }
                 Claim::Inbox { source, position, .. } => {
                     let source = ChannelId::from_position(source, position);
@@ -388,6 +390,7 @@ fn read_recorded_answer(
     transaction: &Transaction,
     id: OutcomeId,
     retention: Retention,
+    version: ClusterVersion,
 ) -> Option<ResponseBody> {
     let outcome = outcomes.find_outcome(&id)?;
     if retention == Retention::Cancellation {
@@ -405,7 +408,10 @@ fn read_recorded_answer(
         Some(Ok(result)) => ResponseBody::Committed { result: Some(result), is_retained },
         Some(Err(failure)) => ResponseBody::Aborted { failure, is_retained },
         None if outcome.is_committed => {
-            let is_undefined = is_acknowledging && !outcomes.may_have_expired(&id);
+            // Release 0.4.0 stores no result of `undefined`, and no release stores that of an upgrade.
+            let may_be_unstored =
+                version == ClusterVersion::FIRST || transaction.invocation.kind == InvocationKind::Upgrade;
+            let is_undefined = is_acknowledging && may_be_unstored && !outcomes.may_have_expired(&id);
             ResponseBody::Committed {
                 result: is_undefined.then_some(Bytes::from_static(ENCODED_UNDEFINED)),
                 is_retained,

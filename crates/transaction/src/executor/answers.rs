@@ -84,7 +84,7 @@ impl Executor {
             self.guesses.record_success(&transaction.invocation.method);
         }
         let counters = &mut context.services.counters;
-        let is_retained = transaction.get_claim().is_some_and(|claim| claim.needs_acknowledgement(&verdict));
+        let is_retained = transaction.get_claim().is_some_and(|claim| claim.needs_acknowledgement());
         counters.aborts_total += u64::from(verdict.is_err());
         let body = match (transaction.expect_call().origin, verdict) {
             (Origin::Delivery, verdict) => {
