@@ -13,6 +13,24 @@ pub fn sync_directory(path: &Path) -> Result<(), StorageError> {
     File::open(path).and_then(|directory| directory.sync_all()).map_err(StorageError::wrap_io("sync", path))
 }
 
+/// Makes `path` and everything below it durable. It skips what is deleted meanwhile, and what this user cannot open, such as
+/// `lost+found`.
+pub(crate) fn sync_tree(path: &Path) -> Result<(), StorageError> {
+    let sync_file = || {
+        // Opening a pipe would block.
+        let metadata = fs::metadata(path)?;
+        if metadata.is_dir() || metadata.is_file() {
+            File::open(path)?.sync_all()?;
+        }
+        if metadata.is_dir() { list_directory(path) } else { Ok(Vec::new()) }
+    };
+    match sync_file() {
+        Ok(entries) => entries.iter().try_for_each(|(_, path)| sync_tree(path)),
+        Err(error) if matches!(error.kind(), io::ErrorKind::NotFound | io::ErrorKind::PermissionDenied) => Ok(()),
+        Err(error) => Err(StorageError::wrap_io("sync", path)(error)),
+    }
+}
+
 /// Returns the name and the path of each entry. A missing directory has none.
 pub(crate) fn list_directory(path: &Path) -> io::Result<Vec<(String, PathBuf)>> {
     let describe_entry = |entry: fs::DirEntry| (entry.file_name().to_string_lossy().into_owned(), entry.path());

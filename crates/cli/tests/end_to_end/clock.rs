@@ -1,10 +1,13 @@
 //! A leader whose wall clock is wrong by two days.
 
-use std::{fs, process::Command, time::SystemTime};
+use std::{fs, time::SystemTime};
 
 use serde_json::json;
 
-use crate::harness::{TestCluster, reserve_ports, wait_until};
+use crate::{
+    harness::{TestCluster, reserve_ports, wait_until},
+    preload::compile_library,
+};
 
 const DAY_SECONDS: i64 = 86_400;
 /// Adds the seconds in the file `clock-offset` of the working directory, which is the node's, to the wall clock.
@@ -32,19 +35,9 @@ const APPLICATION: &str = "import { Persistent, getRef, send } from 'vatline';
 fn wrong_clock_neither_fires_a_timer_nor_expires_a_result() {
     let cluster = TestCluster::new();
     let get_path = |name| cluster.temporary_directory.path().join(name);
-    fs::write(get_path("clock.c"), CLOCK_LIBRARY).unwrap();
     fs::write(get_path("app.ts"), APPLICATION).unwrap();
-    let mut compile = Command::new("cc");
-    assert!(
-        compile
-            .args(["-shared", "-fPIC", "-o"])
-            .args(["clock.so", "clock.c"].map(get_path))
-            .status()
-            .unwrap()
-            .success()
-    );
     let mut start = cluster.build_command(&["cluster", "start", "--base-port", &reserve_ports(6).to_string()]);
-    assert!(start.env("LD_PRELOAD", get_path("clock.so")).output().unwrap().status.success());
+    assert!(start.env("LD_PRELOAD", compile_library(&cluster, CLOCK_LIBRARY)).output().unwrap().status.success());
     cluster.run(&["deploy", get_path("app.ts").to_str().unwrap()]);
 
     let mut short_timer_count = 0;

@@ -12,6 +12,8 @@ mod commands;
 mod compatibility;
 mod console_lines;
 mod containers;
+#[cfg(target_os = "linux")]
+mod copy_syncs;
 mod deadlines;
 mod disk_errors;
 mod disk_state;
@@ -30,6 +32,7 @@ mod membership;
 #[cfg(target_os = "linux")]
 mod memory;
 mod migrations;
+mod preload;
 mod record;
 mod record_rollback;
 mod record_search;

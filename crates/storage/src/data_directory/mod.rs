@@ -180,6 +180,11 @@ impl DataDirectory {
             DiskCondition::Intact
         };
         let is_copy = !matches!(condition, DiskCondition::Fresh | DiskCondition::Intact);
+        if is_copy {
+            // No common tool syncs what it copies, and later commits depend on all of it.
+            files::sync_tree(path)?;
+            sync_parent(path)?;
+        }
         let marker =
             boot::record_boot(&active_path, BootState { is_copy, condition: is_copy.then_some(condition), ..state })?;
         if let Some(witness) = &mut log.witness {
@@ -231,6 +236,22 @@ fn detect_rollback(
     log.witness =
         LogWitness::open(&witness_path, state.branch_id, witnessed_log.unwrap_or_default()).inspect_err(log_error).ok();
     Ok(is_rolled_back)
+}
+
+/// The parent of a mount point can be unreadable, or on a read-only file system that cannot sync. No copy has changed such a one.
+fn sync_parent(path: &Path) -> Result<(), StorageError> {
+    let Some(parent) = path.parent() else { return Ok(()) };
+    match File::open(parent).and_then(|directory| directory.sync_all()) {
+        Err(error)
+            if matches!(
+                error.kind(),
+                io::ErrorKind::PermissionDenied | io::ErrorKind::InvalidInput | io::ErrorKind::ReadOnlyFilesystem
+            ) =>
+        {
+            Ok(())
+        }
+        result => result.map_err(StorageError::wrap_io("sync", parent)),
+    }
 }
 
 /// Durably creates the directory `path` if necessary, and locks it.

@@ -1,0 +1,44 @@
+//! The files of a copied data directory, which `cp` leaves in the page cache.
+
+use std::{collections::BTreeSet, fs, process::Command};
+
+use crate::{harness::TestCluster, preload::compile_library};
+
+/// Appends the path of each synced file to the file in `SYNC_LOG`.
+const SYNC_LIBRARY: &str = r#"
+    #include <stdio.h>
+    #include <stdlib.h>
+    #include <sys/syscall.h>
+    #include <unistd.h>
+    int fsync(int descriptor) {
+        char link[64], path[4096] = {0};
+        snprintf(link, sizeof link, "/proc/self/fd/%d", descriptor);
+        FILE *log = fopen(getenv("SYNC_LOG"), "a");
+        if (readlink(link, path, sizeof path - 1) > 0) fprintf(log, "%s\n", path);
+        fclose(log);
+        return syscall(SYS_fsync, descriptor);
+    }"#;
+
+#[test]
+fn a_node_syncs_every_file_of_a_copy_before_it_is_accepted() {
+    let cluster = TestCluster::start(1);
+    cluster.deploy_bank();
+    let account = cluster.open_account(70);
+    cluster.run(&["cluster", "stop"]);
+    let node_path = cluster.path.join("nodes/1").canonicalize().unwrap();
+    let [data_path, original_path, log_path] = ["data", "original", "syncs"].map(|name| node_path.join(name));
+    fs::rename(&data_path, &original_path).unwrap();
+    assert!(Command::new("cp").arg("-R").args([&original_path, &data_path]).status().unwrap().success());
+    let copied_paths = String::from_utf8(Command::new("find").arg(&data_path).output().unwrap().stdout).unwrap();
+    assert!(copied_paths.lines().count() > 10, "{copied_paths}");
+
+    // The command starts the node, and then fails because of the copy.
+    let mut start = cluster.build_command(&["cluster", "start"]);
+    start.env("LD_PRELOAD", compile_library(&cluster, SYNC_LIBRARY)).env("SYNC_LOG", &log_path).output().unwrap();
+    cluster.run(&["node", "accept-rollback"]);
+    let log = fs::read_to_string(log_path).unwrap();
+    let synced_paths = BTreeSet::from_iter(log.lines());
+    let is_unsynced = |path: &&str| !synced_paths.contains(path) && fs::exists(path).unwrap();
+    assert_eq!(Vec::from_iter(copied_paths.lines().chain(node_path.to_str()).filter(is_unsynced)), [""; 0]);
+    assert_eq!(cluster.run(&["query", &account, "getBalance"]), "70");
+}
