@@ -234,6 +234,7 @@
 - [A deploy changed the meaning of a pending timer, or removed its method](deploys/pending-message-misread.md)
 - [Deploying the unchanged source changed a migration that 0.1.0 left pending](deploys/pending-migration-of-first-release.md)
 - [A property changed to another enum of its field](deploys/property-changes-to-sibling-enum.md)
+- [A query failed with an exception that its object's `migrate` throws in no transaction](deploys/query-trusts-upgrade-in-memory.md)
 - [A raised version was taken for a rollback](deploys/raised-version-as-rollback.md)
 - [A step that recomputed a stale nested property aborted](deploys/recomputed-property-aborts.md)
 - [The unchanged source over release 0.2.0 was refused with the remedy to deploy it first](deploys/refusal-names-unchanged-source.md)
@@ -325,6 +326,7 @@
 - [A copied disk waited forever for a removed node](disks/copied-disk-waits-for-removed-node.md)
 - [An old copy of a disk acknowledged a deposed leader](disks/copy-follows-deposed-leader.md)
 - [A copied disk founded a vat a second time](disks/copy-founds-vat-again.md)
+- [A power loss after an accepted copy destroyed the cluster](disks/copy-is-not-synced.md)
 - [An old copy of a disk ended its checks on the evidence of a stale replica](disks/copy-trusts-stale-replica.md)
 - [An old copy of a disk voted without the voters that had joined later](disks/copy-votes-after-old-snapshot.md)
 - [A flipped bit in the last log write lost a commit](disks/corrupt-last-log-write.md)

@@ -7,7 +7,10 @@ use vatline_model::{
 };
 use vatline_script::ScriptEngine;
 
-use crate::harness::*;
+use crate::{
+    cluster::{format_version, store_item},
+    harness::*,
+};
 
 pub fn build_application(source: &str) -> Application {
     describe_bundle(&compile_source(source))
@@ -113,4 +116,19 @@ impl Harness {
         let rows = self.store.rows.iter().filter(|(address, _)| address.key.is_in(KeySpace::ClassCount));
         rows.map(|(_, row)| decode_counter(row.get_column(column.as_bytes()))).sum()
     }
+}
+
+/// A query stores no timer, so only the upgrade's own transaction shows whether the migration fails.
+#[test]
+fn a_query_before_the_backfill_succeeds_if_its_upgrade_throws_only_in_memory() {
+    let members =
+        "hasMigrated = false; getHasMigrated() { return this.hasMigrated; } static queries = ['getHasMigrated'];";
+    let (mut cluster, item) = store_item(members);
+    let steps = "const timer = sendLater(getRef<Item>(this), 1000).getHasMigrated();
+                 if (!(await cancelTimer(timer))) throw new Error('the timer is missing');
+                 this.hasMigrated = true;";
+    cluster
+        .deploy(&format!("import {{ cancelTimer, sendLater }} from 'vatline'; {}", format_version(2, members, steps)));
+    let execution = cluster.harness.execute(vatline_model::InvocationKind::Query, item, "getHasMigrated", &[]);
+    expect_json(decode_execution(execution), "true");
 }

@@ -11,7 +11,7 @@ use rustc_hash::FxHashMap;
 use vatline_model::{ClassId, Execution, Failure, InvocationKind, Reference};
 
 use crate::{
-    execution::{Runner, Step, Stop, objects::Instance},
+    execution::{Runner, Step, objects::Instance},
     layout::Header,
 };
 
@@ -73,12 +73,7 @@ impl Runner<'_> {
         if let Some(failure) = self.find_upgrade_failure(instance) {
             return Err(self.end_early(Execution::Failed(self.add_call_trace(failure))).into());
         }
-        let result = self.upgrade_object(instance);
-        // The migration has read no uncommitted change of a query, so a transaction would fail too.
-        if self.is_query() && matches!(result, Err(Stop::Thrown)) {
-            self.upgrades.required.0.borrow_mut().remove(&instance.reference);
-        }
-        result
+        self.upgrade_object(instance)
     }
 
     fn can_upgrade_directly(&self) -> bool {
