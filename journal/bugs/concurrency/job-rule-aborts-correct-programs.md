@@ -38,4 +38,4 @@ The manual of 0.4.0 already says not to split a job into a chain of `then`. So t
 
 - A sale that also waits for an earlier sale, or that is started after the stock has changed, counts as a summary. That race is missed, as in 0.4.0.
 - A queue whose jobs use the value of their predecessor is one job, and aborts like the same loop in one function.
-- Following values through variables, for `open/recent/relayed_check_still_oversells`, was not tried: a call of `resolve` within a strand does not differ from the release of a semaphore.
+- Following values through packages and calls of `resolve` was left to [a later fix](relayed-check-oversells.md).

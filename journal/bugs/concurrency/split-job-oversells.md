@@ -36,4 +36,4 @@ These verdicts are by reasoning. The tests have a case for each.
 
 - A split job whose accesses interleave now aborts as it would in one function, also where the interleaving is harmless.
 - A first call that also writes each contested location that it reads is a complete update, and stays a unit of its own. Its accesses do not differ from those of a queue's job.
-- Calls that only a local variable connects stay separate (`open/recent/relayed_check_still_oversells`: the variable can be in p-map, p-limit or a callback that calls `resolve`), as do the steps of a synchronous generator that a package runs.
+- Calls that only a local variable connects stay separate, as do the steps of a synchronous generator that a package runs. [A later fix](relayed-check-oversells.md) follows packages and calls of `resolve`.

@@ -183,6 +183,18 @@ impl Host for Runner<'_> {
         }
     }
 
+    fn get_strand_time(&self) -> u32 {
+        self.races.get_time()
+    }
+
+    fn get_branch_time(&self, strand: u32, ancestor: u32) -> u32 {
+        self.races.get_branch_time(strand, ancestor)
+    }
+
+    fn set_call_time(&self, strand: u32, time: u32) {
+        self.races.set_call_time(strand, time);
+    }
+
     fn track_strand(&self, event: StrandEvent, strand: u32) -> u32 {
         self.current_frame.borrow().as_ref().map_or(0, |frame| self.races.handle_strand_event(frame, event, strand))
     }

@@ -37,6 +37,7 @@ mod queries;
 mod queued_writes;
 mod races;
 mod random_applications;
+mod relayed_results;
 mod revisions;
 mod sandbox;
 mod split_jobs;

@@ -8,6 +8,7 @@ use crate::{harness::*, libraries::deploy_with_packages};
 fn deploy_body(body: &str) -> Harness {
     deploy_with_packages(&format!(
         "import {{ Counter, Persistent, PersistentMap, getRef, tryCall }} from 'vatline'; import pLimit from 'p-limit';
+         import pMap from 'p-map';
          export default class Root extends Persistent {{
            stock = 1; total = 0; isClosed = false; settings = {{ limit: 100, length: 100, toFixed: 0 }}; numbers = [100];
            accounts = new PersistentMap(); cash = new Counter(0, {{ min: 0 }}); goods = new Counter(0, {{ min: 0, max: 5 }});
@@ -159,6 +160,13 @@ fn summaries_of_concurrent_jobs_commit() {
         "(async (before, bids) => { const old = await before; await Promise.all(bids); return this.total - old; })(getTotal(), startBids())",
         "Promise.all([getTotal(), new Promise((resolve) => Promise.all(startBids()).then(() => resolve()))])
            .then(([before]) => this.stock = this.total - before)",
+        "pMap([getTotal(), ...startBids()], async (result) => result).then(([before]) => this.total -= before)",
+        "(async (results) => { const [before] = await results; return this.total -= before; })(pMap([getTotal, ...[[90, 3], [50, 1]]
+           .map((values) => () => bid(...values))], (job) => job()))",
+        "Promise.all([new Promise((resolve) => getTotal().then((total) => resolve(total))),
+           new Promise((resolve) => Promise.all(startBids()).then(() => resolve()))]).then(([before]) => this.total -= before)",
+        "(before = getTotal(), ((limit) => Promise.all([limit(async () => await Promise.all(startBids())),
+           limit(async () => { const old = await before; return this.total -= old; })]))(pLimit(1))).then(([, total]) => total)",
         "(before = getTotal(), await Promise.all(startBids()), before.then((old) => this.total -= old))",
     ] {
         let body = format!(

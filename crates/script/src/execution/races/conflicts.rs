@@ -9,7 +9,7 @@
 //! unit against those of other generators. They do not against other code: a generator always alternates with its consumer.
 //!
 //! The strands of a [job](super::jobs) also count as one unit against their siblings, unless all conflicts between the
-//! branches of their parent agree with call order.
+//! branches of their parent agree with call order, also if a strand that a package delays counts from the call of that package.
 //!
 //! Conflicts are never enumerated in pairs, so the graph is linear in the number of accesses.
 
@@ -19,7 +19,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use smallvec::SmallVec;
 
 use super::{
-    jobs::{BranchFacts, Dependency, find_jobs, record_stale_time},
+    jobs::{BranchFacts, Dependency, find_jobs, record_invalidation},
     order::{Position, Strands},
 };
 
@@ -94,8 +94,11 @@ pub fn find_race(
                 return Some(vec![location]);
             }
             if !dependencies.is_empty() {
-                reordering_strands
-                    .extend((!follows_call_order(&branches, |_| true)).then_some(branches[0].start.strand));
+                let mut by_call = branches.clone();
+                by_call.sort_by_cached_key(|branch| strands.get_call_rank(branch.start.time));
+                if ![&branches, &by_call].iter().all(|branches| follows_call_order(branches, |_| true)) {
+                    reordering_strands.insert(branches[0].start.strand);
+                }
             }
             // The links in call order imply the edges between ordered branches.
             if !branches.iter().all(|branch| branch.is_ordered) {
@@ -143,10 +146,14 @@ fn add_facts(facts: &mut BranchFacts, history: &History, groups: &[Vec<Branch>])
             } else if has_later_conflict && let Some([first_read, _]) = summary.0[Access::Read as usize] {
                 let rank = changes.partition_point(|&(_, index)| index < first_read);
                 let ((position, _), _) = changes[rank];
-                record_stale_time(&mut facts.stale_times, start.time, position.time);
+                record_invalidation(&mut facts.invalidations, start.time, *position);
                 first_invalidation = first_invalidation.min(rank);
             }
         }
+    }
+    if let Some(&(_, last_change)) = changes.last().filter(|_| first_invalidation < changes.len()) {
+        let reads = history.0[..last_change as usize].iter().filter(|(_, access)| *access == Access::Read);
+        facts.reading_strands.extend(reads.map(|(position, _)| position.strand));
     }
     facts.invalidating_strands.extend(changes[first_invalidation..].iter().map(|((position, _), _)| position.strand));
 }
@@ -178,6 +185,7 @@ impl Summary {
 }
 
 /// The accesses of one location by one branch.
+#[derive(Clone)]
 struct Branch {
     start: Position,
     is_ordered: bool,

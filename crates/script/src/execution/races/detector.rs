@@ -201,6 +201,24 @@ impl<'a> RaceDetector<'a> {
         strand
     }
 
+    /// Returns a time above 0 between the starts of the existing strands and those of later ones.
+    pub fn get_time(&self) -> u32 {
+        self.state.borrow().as_ref().map_or(1, |state| state.time)
+    }
+
+    /// See [`crate::quickjs::Host::get_branch_time`].
+    pub fn get_branch_time(&self, strand: u32, ancestor: u32) -> u32 {
+        let state = self.state.borrow();
+        state.as_ref().and_then(|state| state.strands.find_branch_time(strand, ancestor)).unwrap_or(0)
+    }
+
+    /// See [`Strands::get_call_rank`].
+    pub fn set_call_time(&self, strand: u32, time: u32) {
+        if let Some(state) = &mut *self.state.borrow_mut() {
+            state.strands.set_call_time(strand, time);
+        }
+    }
+
     /// Returns the strand in which the following code runs.
     #[inline]
     pub fn handle_strand_event(&self, frame: &Frame, event: StrandEvent, strand: u32) -> u32 {

@@ -6,6 +6,7 @@
 //! result of their predecessor, remain separate jobs.
 //!
 //! A **summary** follows an invalidating change by design: it waits for one, or is started after it. It continues nothing.
+//! A package's delay of its start counts only if the change was also called between the source and the summary.
 //! Nor does a strand that leads to no change of a location with conflicts.
 
 use rustc_hash::{FxHashMap, FxHashSet};
@@ -35,8 +36,10 @@ pub fn is_relay(id: u32) -> bool {
 pub struct BranchFacts {
     /// Those that change a location on which they conflict with a sibling.
     pub changing_branches: FxHashSet<u32>,
-    /// Those that only read a location which a sibling changes later, with the time of the latest invalidation.
-    pub stale_times: FxHashMap<u32, u32>,
+    /// Those that only read a location which a sibling changes later, with the position of the latest invalidation.
+    pub invalidations: FxHashMap<u32, Position>,
+    /// The ids of the strands that read such a location before its last change.
+    pub reading_strands: FxHashSet<u32>,
     /// The ids of the strands that change a location after such a read.
     pub invalidating_strands: FxHashSet<u32>,
 }
@@ -63,11 +66,27 @@ fn find_siblings(strands: &Strands, ids: [u32; 2]) -> Option<[u32; 2]> {
     Some(strands.find_branches(ends).map(|start| start.time)).filter(|pair| !pair.contains(&u32::MAX))
 }
 
+/// Returns the strands and relays whose result can derive from a read before a change, unlike a lookup within a stale branch.
+fn find_stale_sources(strands: &Strands, dependencies: &[Dependency], facts: &BranchFacts) -> FxHashSet<u32> {
+    let mut sources = FxHashSet::default();
+    facts.reading_strands.iter().for_each(|&strand| strands.insert_with_ancestors(&mut sources, strand));
+    for &Dependency { source, receiver, uses_result } in dependencies {
+        if uses_result && sources.contains(&source) {
+            strands.insert_with_ancestors(&mut sources, receiver);
+            sources.insert(receiver);
+        }
+    }
+    sources
+}
+
 /// Returns the pairs of a branch and the only sibling that uses its result, in the order in which the results were passed.
 fn list_sole_receivers(strands: &Strands, dependencies: &[Dependency], facts: &BranchFacts) -> Vec<[u32; 2]> {
     let (mut by_relay, mut by_branch, mut pairs) = (FxHashMap::default(), FxHashMap::default(), Vec::new());
+    let stale_sources = find_stale_sources(strands, dependencies, facts);
+    let passes_stale_value =
+        |dependency: &&Dependency| dependency.uses_result && stale_sources.contains(&dependency.source);
     // A receiver passes its own result on later, so its receivers are known by then.
-    for &Dependency { source, receiver, .. } in dependencies.iter().rev().filter(|dependency| dependency.uses_result) {
+    for &Dependency { source, receiver, .. } in dependencies.iter().rev().filter(passes_stale_value) {
         let receivers =
             if is_relay(receiver) { by_relay.get(&receiver).copied() } else { Some(Receivers::One(receiver)) };
         match receivers {
@@ -94,12 +113,7 @@ fn list_sole_receivers(strands: &Strands, dependencies: &[Dependency], facts: &B
 fn find_summaries(strands: &Strands, dependencies: &[Dependency], facts: &BranchFacts) -> FxHashSet<u32> {
     // The strands that contain an invalidating change, or wait for one.
     let mut marked_strands = FxHashSet::default();
-    let mark_with_ancestors = |marked_strands: &mut FxHashSet<u32>, mut strand| {
-        while let Some(start) = strands.get_start(strand).filter(|_| marked_strands.insert(strand)) {
-            strand = start.strand;
-        }
-    };
-    facts.invalidating_strands.iter().for_each(|&strand| mark_with_ancestors(&mut marked_strands, strand));
+    facts.invalidating_strands.iter().for_each(|&strand| strands.insert_with_ancestors(&mut marked_strands, strand));
     // For each relay, its oldest marked source: a strand that is older than the receiver is not within it.
     let (mut by_relay, mut summaries) = (FxHashMap::<u32, u32>::default(), FxHashSet::default());
     for &Dependency { source, receiver, .. } in dependencies {
@@ -107,22 +121,30 @@ fn find_summaries(strands: &Strands, dependencies: &[Dependency], facts: &Branch
         if is_relay(receiver) {
             by_relay.entry(receiver).and_modify(|oldest| *oldest = source.min(*oldest)).or_insert(source);
         } else {
-            mark_with_ancestors(&mut marked_strands, receiver);
+            strands.insert_with_ancestors(&mut marked_strands, receiver);
             summaries.extend(find_siblings(strands, [source, receiver]).map(|[_, receiver]| receiver));
         }
     }
     summaries
 }
 
+/// Returns whether the branch `receiver` is started after the `invalidation` of `source` by design.
+fn starts_after(strands: &Strands, [source, receiver]: [u32; 2], invalidation: Position) -> bool {
+    let Some(start) = strands.find_start(receiver).filter(|_| receiver > invalidation.time) else { return false };
+    let [_, changing_branch] = strands.find_branches([start, invalidation]);
+    let ranks @ [.., [call_time, _]] = [source, changing_branch.time, receiver].map(|time| strands.get_call_rank(time));
+    call_time >= invalidation.time || ranks.is_sorted()
+}
+
 pub fn find_jobs(strands: &Strands, dependencies: &[Dependency], facts: &BranchFacts) -> Jobs {
     let summaries = find_summaries(strands, dependencies, facts);
     let mut pairs = list_sole_receivers(strands, dependencies, facts);
-    let mut stale_times = facts.stale_times.clone();
-    pairs.retain(|&[source, receiver]| {
-        let stale_time = stale_times.get(&source).copied().unwrap_or(0);
-        let is_continuation = receiver < stale_time && !summaries.contains(&receiver);
+    let mut invalidations = facts.invalidations.clone();
+    pairs.retain(|&pair @ [source, receiver]| {
+        let Some(&invalidation) = invalidations.get(&source) else { return false };
+        let is_continuation = !summaries.contains(&receiver) && !starts_after(strands, pair, invalidation);
         if is_continuation {
-            record_stale_time(&mut stale_times, receiver, stale_time);
+            record_invalidation(&mut invalidations, receiver, invalidation);
         }
         is_continuation
     });
@@ -133,6 +155,9 @@ pub fn find_jobs(strands: &Strands, dependencies: &[Dependency], facts: &BranchF
     jobs
 }
 
-pub fn record_stale_time(stale_times: &mut FxHashMap<u32, u32>, branch: u32, time: u32) {
-    stale_times.entry(branch).and_modify(|latest| *latest = time.max(*latest)).or_insert(time);
+pub fn record_invalidation(invalidations: &mut FxHashMap<u32, Position>, branch: u32, position: Position) {
+    let latest = invalidations.entry(branch).or_insert(position);
+    if position.time > latest.time {
+        *latest = position;
+    }
 }

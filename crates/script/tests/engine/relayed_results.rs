@@ -1,0 +1,158 @@
+//! A check whose result reaches its sale through a package or a call of `resolve`, and the locks that resemble it.
+
+use proptest::{
+    collection::vec,
+    prelude::*,
+    strategy::ValueTree,
+    test_runner::{Config, RngSeed, TestRunner},
+};
+use vatline_model::{ErrorCode, Failure};
+use vatline_value::Value;
+
+use crate::{harness::*, libraries::deploy_with_packages};
+
+const CASE_COUNT: usize = 150;
+/// The ways in which the result of `check()` reaches `sell()`.
+const RELAYS: &[&str] = &[
+    "sellIf(check().then())",
+    "sellIf(new Promise((resolve, reject) => check().then((isOk) => resolve(isOk), reject)))",
+    "sellIf(new Promise((resolve) => check().then((isOk) => resolve(isOk ? 'yes' : ''))))",
+    "sellIf(new Promise(async (resolve) => { const isOk = await check(); await null; resolve(+isOk); }))",
+    "sellIf(((promise) => new Promise((resolve) => promise.then((isOk) => resolve(isOk))))(check()))",
+    "sellIf(defer((resolve) => check().then((isOk) => resolve(isOk))))",
+    "sellIf(defer(async (resolve) => resolve(await check())))",
+    "sellIf(defer((resolve) => check().then((isOk) => resolve(isOk ? 'yes' : ''))))",
+    "sellIf(defer(async (resolve) => resolve(this.stock >= count)))",
+    "sellIf(pMap([1], check).then((answers) => answers.every(Boolean)))",
+    "sellIf(pMap([check, async () => true], (rule) => rule(), { concurrency: 1 }).then(([isOk]) => isOk))",
+    "sellIf(pMap([1, 2], check).then((answers) => answers.every(Boolean)))",
+    "pMap([check()], async (isOk) => { if (isOk) await sell(); })",
+    "pMap([check()], (isOk) => isOk && sell())",
+    "limit(sellIf, check())",
+    "mutex(sellIf, check())",
+    "((promise) => limit(() => sellIf(promise)))(check())",
+    "limit(sellIf, limit(check))",
+    "sellIf(mutex(check))",
+];
+/// The ways to run `order()` after the earlier orders of `key`. Each order is one complete update.
+const LOCKS: &[&str] = &[
+    "(locks[key] ??= pLimit(1))(order)",
+    "(locks[key] ??= pLimit(1))(() => order().then((result) => result))",
+    "locks[key] = (async (previous) => { await previous; return await order(); })(locks[key])",
+    "locks[key] = new Promise(async (resolve) => { await locks[key]; resolve(await order()); })",
+    "(async () => { await acquire(key); try { return await order(); } finally { release(key); } })()",
+    "(async () => { const slot = await acquire(key), result = await order(); release(key, slot); return result; })()",
+    "(async () => { const slot = await (async () => acquire(key))(); update(); release(key, slot); })()",
+    "(async () => { const slot = await acquire(key); await order().then((count) => release(key, slot)); })()",
+    "(async () => { const isHeld = await acquire(key); if (isHeld !== null) await order(); release(key, true); })()",
+    "(async () => acquire(key).then((slot) => order().finally(() => release(key, slot))))()",
+    "(async () => { const rate = await (locks[key] ??= (async () => (await pause(1), 1))()); return await order(rate); })()",
+    "(async () => order(await (locks[key] ??= new Promise((resolve) => pause(1).then(() => resolve(1))))))()",
+    "(async () => order(...await (locks[key] ??= pMap([1], async (rate) => (await pause(1), rate)))))()",
+    "pMap([pause(key).then(() => 1)], (rate) => order(rate))",
+];
+
+/// Returns a root whose method `run(index, jobs)` runs `forms[index]` for each job under `Promise.all`.
+fn deploy_forms(forms: &[&str]) -> Harness {
+    deploy_with_packages(&format!(
+        "import {{ Persistent, getRef }} from 'vatline'; import pLimit from 'p-limit'; import pMap from 'p-map';
+         const defer = (start) => {{ const {{ promise, resolve }} = Promise.withResolvers(); start(resolve); return promise; }};
+         export default class Root extends Persistent {{
+           stock = 0; touch() {{}} has(count) {{ return this.stock >= count; }}
+           async run(index, jobs) {{
+             this.stock = 3;
+             const limit = pLimit(9), mutex = pLimit(1), locks = [];
+             const pause = async (count) => {{ while (count-- > 0) await getRef(this).touch(); }};
+             const acquire = (key) => new Promise((resolve) => locks[key] ? locks[key].push(resolve) : (locks[key] = [], resolve(0)));
+             const release = (key, value) => locks[key].length ? locks[key].shift()(value) : locks[key] = null;
+             await Promise.all(jobs.map(([key, count, firstPause, secondPause]) => {{
+               const check = async () => {{ const isOk = this.stock >= count; await pause(firstPause); return isOk; }};
+               const sell = async () => {{ await pause(secondPause); this.stock -= count; }};
+               const sellIf = async (promise) => {{ if (await promise) await sell(); }};
+               const update = () => this.stock >= count ? (this.stock -= count, count) : 0;
+               const order = async () => {{ await pause(firstPause + secondPause); return update(); }};
+               return [{}][index]();
+             }}));
+             return this.stock;
+           }}
+         }}",
+        String::from_iter(forms.iter().map(|form| format!("() => {form},\n")))
+    ))
+}
+
+/// Each job has a key, a count of items, and the lengths of two pauses.
+fn generate_cases() -> Vec<Vec<[usize; 4]>> {
+    let mut runner = TestRunner::new(Config { rng_seed: RngSeed::Fixed(1), ..Config::default() });
+    let strategy = vec([0..2_usize, 1..6, 0..3, 0..3], 2..5);
+    let mut cases = Vec::from_iter((0..CASE_COUNT).map(|_| strategy.new_tree(&mut runner).unwrap().current()));
+    // The first job is refused, and the last one changes the stock before the second one, which shares the first key.
+    cases.extend([1, 2, 3].map(|pause| vec![[0, 5, 0, 0], [0, 1, 3, 3], [1, 1, 0, pause]]));
+    cases
+}
+
+fn run_jobs(harness: &mut Harness, form_index: usize, jobs: &[[usize; 4]]) -> Result<Value, Failure> {
+    harness.call("run", &[parse_json(&form_index.to_string()), parse_json(&format!("{jobs:?}"))])
+}
+
+#[test]
+fn a_relayed_check_never_oversells() {
+    let (mut harness, mut errors) = (deploy_forms(RELAYS), Vec::new());
+    for (index, form) in RELAYS.iter().enumerate() {
+        let mut abort_count = 0;
+        let oversold_jobs = generate_cases().into_iter().find(|jobs| match run_jobs(&mut harness, index, jobs) {
+            Ok(stock) => stock.to_json().as_f64().unwrap() < 0.0,
+            result => {
+                expect_failure(result, ErrorCode::UnawaitedCall, "race on Root.stock");
+                abort_count += 1;
+                false
+            }
+        });
+        if oversold_jobs.is_some() || abort_count == 0 {
+            errors.push(format!("form={form}, oversold_jobs={oversold_jobs:?}, abort_count={abort_count}"));
+        }
+        let result = run_jobs(&mut harness, index, &[[0, 1, 1, 1]]);
+        errors.extend((result != Ok(parse_json("2"))).then(|| format!("form={form}, single job, result={result:?}")));
+    }
+    assert!(errors.is_empty(), "{errors:#?}");
+}
+
+/// A package delays a sale whose check is a call through a reference, or runs a synchronous sale.
+#[test]
+fn known_issue_a_check_or_a_sale_that_is_no_async_call_oversells_through_a_package() {
+    let forms =
+        ["limit(sellIf, getRef(this).has(count))", "pMap([check()], (isOk) => { if (isOk) this.stock -= count; })"];
+    let mut harness = deploy_forms(&forms);
+    for index in 0..forms.len() {
+        expect_json(run_jobs(&mut harness, index, &[[0, 2, 1, 1], [1, 2, 1, 1]]), "-1");
+    }
+}
+
+/// The third job waits for the first, which only reads and then passes it a value. The second changes the stock in between.
+#[test]
+fn known_issue_a_result_that_is_passed_to_an_unknown_waiter_equals_the_release_of_a_lock() {
+    let format_form = |result: &str, step: &str| {
+        format!(
+            "(async () => {{
+               const isFirst = !locks[key], value = await acquire(key);
+               if (isFirst && key === 0) {{ const isOk = await check(); release(key, {result}); }} else await {step};
+             }})()"
+        )
+    };
+    let forms = [format_form("'slot'", "order()"), format_form("isOk", "(value !== false && sell())")];
+    let mut harness = deploy_forms(&forms.each_ref().map(String::as_str));
+    let jobs = [[0, 2, 1, 0], [1, 2, 0, 1], [0, 2, 0, 2]];
+    expect_json(run_jobs(&mut harness, 0, &jobs), "1");
+    expect_json(run_jobs(&mut harness, 1, &jobs), "-1");
+}
+
+#[test]
+fn complete_updates_behind_a_lock_or_a_shared_lookup_never_abort() {
+    let (mut harness, mut errors) = (deploy_forms(LOCKS), Vec::new());
+    for (index, form) in LOCKS.iter().enumerate() {
+        errors.extend(generate_cases().iter().find_map(|jobs| match run_jobs(&mut harness, index, jobs) {
+            Ok(stock) if stock.to_json().as_f64().unwrap() >= 0.0 => None,
+            result => Some(format!("form={form}, jobs={jobs:?}, result={result:?}")),
+        }));
+    }
+    assert!(errors.is_empty(), "{errors:#?}");
+}
