@@ -34,4 +34,4 @@ Values show no provenance, so three pairs of programs cannot be told apart:
 | A change of the last copy that is lost to `set(key, { ...earlierCopy })`, as in 0.4.0 | A change that `Math.min` or `slice` takes back |
 | `copy.count++` without `set`, and then a helper that reads the entry and stores `count + 1`; 0.4.0 aborts | `copy.count++`, a second read, and `set(key, { ...copy })` |
 
-One value that merges two changed copies aborts, as in 0.4.0.
+[A later fix](equal-value-hides-lost-entry-change.md) tells the last two apart. One value that merges two changed copies aborts, as in 0.4.0.

@@ -4,8 +4,9 @@
 //! transaction, unless the copy is stored again or a later value of its entry derives from it.
 //!
 //! Each `set` has one **source** among the copies since the previous `set`, and the others must be unchanged. The source is
-//! the value itself if that is a copy. Otherwise it is the only changed copy, if the value has all its changes, or else the
-//! last copy. The source of a new value is no longer checked, because the application can convert or consume it.
+//! the value itself if that is a copy. Otherwise it is the only changed copy, if the value is a spread of it with all its
+//! changes, or else the last copy. A spread of an earlier copy must have all changes of the last one. The source of a new value
+//! is no longer checked, because the application can convert or consume it.
 
 use std::{
     cell::RefCell,
@@ -101,6 +102,7 @@ impl Runner<'_> {
         let mut copies = self.entry_copies.borrow_mut();
         let EntryCopies { entries, by_identity, replaced_identities } = &mut **copies.get_or_insert_default();
         replaced_identities.remove(&value.get_identity());
+        self.context.ensure_lineage(value);
         let known_copy =
             by_identity.entry((collection.descriptor.get_collection_id(), value.get_identity())).or_default();
         let copy = known_copy.upgrade().unwrap_or_else(|| {
@@ -184,11 +186,18 @@ impl Runner<'_> {
             }
         }
         let mut last = if is_new { others.pop() } else { None };
+        let is_origin = |copy: &Rc<EntryCopy>| value.shares_lineage(&copy.value);
+        if let Some(last) = last.as_ref().filter(|last| !is_origin(last) && others.iter().any(is_origin))
+            && !last.is_stored(&self.encode_copy(last)?, stored)
+        {
+            return Err(self.fail_on_lost_change(key, last));
+        }
         for copy in others {
             let cell = self.encode_copy(&copy)?;
             let replaced = if !copy.is_changed(&cell) {
                 copy
             } else if let Some(last) = last.take()
+                && is_origin(&copy)
                 && !last.is_changed(&self.encode_copy(&last)?)
                 && copy.is_stored(&cell, stored)
             {

@@ -19,6 +19,7 @@ mod callbacks;
 mod context;
 mod cpu_clock;
 pub mod heap_account;
+mod lineage;
 pub mod loader;
 mod race_hooks;
 mod snapshot;

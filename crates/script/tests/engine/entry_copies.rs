@@ -53,6 +53,31 @@ fn a_value_that_lacks_one_change_of_another_copy_aborts() {
 }
 
 #[test]
+fn a_change_is_lost_although_a_value_from_another_copy_equals_it() {
+    for body in [
+        "copy.count++; await this.increment();",
+        "copy.count++; if (copy.count > 9) throw new Error(JSON.stringify({ ...copy })); await this.increment();",
+        "copy.count++; map.set(1, { count: (await map.get(1)).count + 1, ratio: NaN });",
+        "const last = await map.get(1); copy.count++; map.set(1, { ...last, count: last.count + 1 });",
+        "map.set(2, [1]); (await map.get(2)).push(2); map.set(2, [...await map.get(2), 2]);",
+    ] {
+        expect_failure(run_body(body), ErrorCode::InvalidValue, "a copy of this entry was changed");
+    }
+}
+
+#[test]
+fn a_change_of_the_last_copy_is_lost_to_a_value_from_an_earlier_one() {
+    for body in [
+        "last.count++; map.set(1, { ...copy });",
+        "last.count += 3; map.set(1, { ...copy, count: copy.count - 3 }); map.set(1, last);",
+        "last.tags.push(1); map.set(1, Object.assign({}, { ...copy }, { rank: 1 }));",
+    ] {
+        let result = run_body(&format!("const last = await map.get(1); {body}"));
+        expect_failure(result, ErrorCode::InvalidValue, "Root.map[1]: a copy of this entry was changed");
+    }
+}
+
+#[test]
 fn the_last_copy_can_change_before_and_after_its_entry_is_replaced() {
     for body in [
         "map.set(1, []); copy.tags.push(2, 1); return copy.tags.sort();",
@@ -79,6 +104,10 @@ fn a_change_that_a_later_value_derives_from_commits() {
         "await this.increment(); copy.sale.isPaid = true; await map.scan(); map.set(1, { ...copy });",
         "await map.scan(); for (let index = 0; index < 3; index++) { copy.count++; map.set(1, { ...copy }); }",
         "for (let index = 0; index < 3; index++) { copy.count++; await map.scan(); map.set(1, { ...copy }); }",
+        "copy.count++; await map.scan(); const { ratio, ...rest } = copy; map.set(1, Object.assign({ rank: 1 }, rest));",
+        "copy.count++; map.set(1, { ...await map.get(1), ...copy });",
+        "const last = await map.get(1); last.count++; map.set(1, { ...copy, count: last.count });",
+        "const last = await map.get(1); last.count++; map.set(2, { count: 0 }); map.set(1, { ...await map.get(2) });",
         "const stored = { ...copy }; map.set(1, stored); stored.tags.push(1); map.set(1, stored);",
         "const old = map.get(1); map.delete(1); (await old).count++;",
         "const old = map.scan(); map.set(1, 0); (await old)[0][1].count++;",
@@ -89,13 +118,17 @@ fn a_change_that_a_later_value_derives_from_commits() {
     }
 }
 
+/// Each pair has a forgotten `set`, and a correct program with the same stored values and the same changes of copies.
 #[test]
 fn known_issue_a_change_that_its_value_does_not_reveal_commits() {
-    for body in [
-        "map.set(1, { ...copy }); copy.count++;",
-        "const last = await map.get(1); last.count++; map.set(1, { ...copy });",
-        "copy.count++; await this.increment();",
+    for (wrong_body, correct_body) in [
+        ("map.set(1, { ...copy }); copy.count++;", "map.set(1, { ...copy }); return ++copy.count;"),
+        (
+            "await this.increment(); copy.count += 2; await this.increment();",
+            "await this.increment(); copy.count += 2; map.set(1, { ...await map.get(1), count: copy.count });",
+        ),
     ] {
-        assert!(run_body(body).is_ok(), "the lost change is now detected, so this is no known issue");
+        run_body(correct_body).unwrap();
+        assert!(run_body(wrong_body).is_ok(), "the lost change is now detected, so this is no known issue");
     }
 }
