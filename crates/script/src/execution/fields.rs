@@ -4,7 +4,7 @@ use std::rc::Rc;
 
 use smallvec::SmallVec;
 use vatline_model::{CellValue, ErrorCode, Key, MAX_OBJECT_BYTES, Row};
-use vatline_value::split_annotation;
+use vatline_value::{Item, Reader, split_annotation};
 
 use super::{
     Runner, Tables,
@@ -52,6 +52,10 @@ fn is_mutable(value: &Value) -> bool {
     value.is_object() && value.get_host_handle().is_none()
 }
 
+fn has_defined_value(cell: Option<&[u8]>) -> bool {
+    cell.is_some_and(|cell| !matches!(Reader::new(cell).read_item(), Ok(Item::Undefined)))
+}
+
 impl Field {
     fn get_changeable_value(&self) -> Option<Value> {
         match &self.content {
@@ -65,8 +69,9 @@ impl Field {
         self.name.is_hidden
             && match self.content {
                 Content::Dirty(None) => true,
-                Content::Undecoded => self.stored.is_none() && !self.name.is_undefined_omitted,
-                Content::Clean(_) | Content::Dirty(Some(_)) => false,
+                _ if self.name.is_undefined_omitted => false,
+                Content::Undecoded => !has_defined_value(self.stored.as_deref()),
+                Content::Clean(ref value) | Content::Dirty(Some(ref value)) => value.is_undefined(),
             }
     }
 
@@ -207,7 +212,7 @@ impl Runner<'_> {
             Some(ClassMember::Field(name)) => name.clone(),
             Some(ClassMember::Added(_)) if instance.is_new => return Ok(None),
             Some(ClassMember::Added(name)) => {
-                if self.read_object_cell(instance, &name.column).is_some() {
+                if has_defined_value(self.read_object_cell(instance, &name.column).as_deref()) {
                     self.refuse_stale_field(instance, name)?;
                 }
                 name.clone()

@@ -1,7 +1,8 @@
 //! A removed field whose name the class now uses for a method or an accessor.
 //!
 //! Methods and initializers see the member. A migration sees the field until it deletes it, as it would see an own
-//! property in JavaScript. No deploy can know an undeclared field, so all code sees that in place of a newer member.
+//! property in JavaScript. No deploy can know an undeclared field, so all code sees that in place of a newer member,
+//! unless it is `undefined`.
 
 use std::rc::Rc;
 

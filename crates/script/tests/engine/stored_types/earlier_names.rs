@@ -108,6 +108,21 @@ fn an_undeclared_field_precedes_a_newer_member_until_it_is_deleted() {
 }
 
 #[test]
+fn an_undeclared_field_that_is_undefined_hides_no_member() {
+    let (mut cluster, item) = store_value("", "Object.assign(this, { limit: undefined, check: undefined, note: 5 });");
+    cluster.deploy(&format_item(
+        "get limit() { return 1000; } check() { return 2; } note() {}
+         get() { return [this.limit, this.check(), Object.keys(this)]; }
+         clear() { Object.assign(this, { note: undefined }); return typeof this.note; }
+         getType() { return typeof this.note; }",
+    ));
+    expect_json(cluster.harness.call_on(item, "get", &[]), r#"[1000, 2, ["note"]]"#);
+    for method in ["clear", "getType"] {
+        expect_json(cluster.harness.call_on(item, method, &[]), r#""function""#);
+    }
+}
+
+#[test]
 fn a_removed_field_or_property_returns_only_with_a_confirmation() {
     for (members, reduced_members, step, path) in [
         ("credit = { sum: 100 };", "", "delete this.credit;", "Item.credit"),
