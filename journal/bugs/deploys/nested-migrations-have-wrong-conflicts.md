@@ -23,6 +23,6 @@ seen to fail without the fix. The model of `random_programs_match_the_model` has
 
 ## Costs and a failed attempt
 
-Each reversal still repeats the outer migration, so one that interleaves with thousands of inner ones on a plain field takes quadratic time.
+Each reversal still repeats the outer migration, so one that interleaves with thousands of inner ones on a plain field took quadratic time until [a later fix](migration-repeats-for-each-inner-one.md).
 Comparing the inner object's fields after any conflict changed the error of an existing test, and would refuse `this.rate = 5; this.total = await child.getPrice()` if the child's migration reads `rate`, which is the documented remedy.
 `a_migration_gets_the_result_of_another_one_that_has_read_its_earlier_change` covers that.

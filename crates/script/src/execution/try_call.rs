@@ -35,7 +35,7 @@ impl UndoLog {
 }
 
 /// Returns false for exhausted limits, which concern the whole transaction, and for misuses of the object model.
-fn is_recoverable(code: ErrorCode) -> bool {
+pub(super) fn is_recoverable(code: ErrorCode) -> bool {
     use ErrorCode::*;
     matches!(code, ApplicationError | CounterOutOfBounds | InvalidArgument | MethodNotAllowed)
         || matches!(code, PermissionDenied | ReferenceRevoked | ObjectDestroyed)

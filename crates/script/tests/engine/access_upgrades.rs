@@ -6,8 +6,8 @@ use proptest::{
     strategy::{Strategy, ValueTree},
     test_runner::{Config, RngSeed, TestRunner},
 };
-use vatline_model::{ErrorCode, InvocationKind};
-use vatline_script::memory::FetchMode;
+use vatline_model::{ErrorCode, InvocationKind, Lane};
+use vatline_script::{ScriptEngine, memory::FetchMode};
 use vatline_value::Value;
 
 use crate::{cluster::*, harness::*};
@@ -281,6 +281,41 @@ fn migrations_that_only_add_to_a_counter_can_interleave() {
         |call: &str| format!("await ledger.addReserve(1); await {call}; await ledger.addReserve(2);");
     for result in upgrade_in_both_orders(&format_additions("auditor.touch()"), &format_additions("branch.read()")) {
         expect_json(result, "[0, 0]");
+    }
+}
+
+#[test]
+fn a_migration_is_not_repeated_for_each_of_thousands_that_interleave_with_it() {
+    const TRACK_COUNT: usize = 5000;
+    let format_source = |album_members: &str, track_members: &str| {
+        format!(
+            "export class Track extends Persistent {{
+               constructor(private ledger: Ref<Root>) {{ super(); }} touch() {{}} {track_members}
+             }}
+             export class Album extends Persistent {{
+               constructor(private ledger: Ref<Root>, private tracks: Ref<Track>[]) {{ super(); }} touch() {{}} {album_members}
+             }}
+             export default class Root extends Persistent {{
+               total = 0; album?: Ref<Album>; add(count: number) {{ this.total += count; }}
+               async make() {{
+                 const tracks = Array.from({{ length: {TRACK_COUNT} }}, () => create(Track, [getRef(this)]));
+                 this.album = await create(Album, [getRef(this), await Promise.all(tracks)]);
+               }}
+               async read() {{ await this.album!.touch(); return this.total; }}
+             }}"
+        )
+    };
+    let add = "await this.ledger.add(1);";
+    for (steps, outer_count) in [
+        (format!("for (const track of this.tracks) {{ {add} await track.touch(); }}"), TRACK_COUNT),
+        (format!("{add} for (const track of this.tracks) await track.touch(); {add}"), 2),
+    ] {
+        // With the CPU limit of a node. A repetition for each track makes over 12 million calls.
+        let mut harness = Harness::with_engine(ScriptEngine::new(Lane::Background), &format_source("", ""));
+        harness.expect_success("make");
+        let format_migration = |steps: &str| format!("static version = 2; async migrate() {{ {steps} }}");
+        harness.deploy(&format_source(&format_migration(&steps), &format_migration(add)));
+        harness.expect_result("read", &(TRACK_COUNT + outer_count).to_string());
     }
 }
 

@@ -4,6 +4,9 @@
 //! not finished migrating. That is harmless unless the outer one later changes a field that the inner one has used. In
 //! that case both are undone, and the inner object is upgraded first. `shared_fields.rs` does the same for the fields of
 //! other objects.
+//!
+//! Each reversal repeats the outer migration. After several, a **trial** runs it without these checks and is undone. The
+//! objects that it has met are then upgraded first, as a backfill could have done.
 
 use std::rc::Rc;
 
@@ -12,10 +15,13 @@ use vatline_model::{CellValue, ErrorCode, Reference, Row};
 use super::{Progress, UpgradeState, UseKind};
 use crate::{
     application::FieldName,
-    execution::{Runner, Step, objects::Instance, scheduler::Frame},
+    execution::{Runner, Step, objects::Instance, scheduler::Frame, try_call::is_recoverable},
     layout,
     quickjs::{JsResult, Thrown},
 };
+
+/// The number of reversals before the first trial. Another one follows each doubling of that number.
+const MIN_TRIAL_REVERSAL_COUNT: u32 = 8;
 
 /// A field of an unfinished object that the migration of another object has used.
 pub struct ObservedField {
@@ -40,7 +46,7 @@ impl Frame {
 impl Runner<'_> {
     /// Upgrades `instance`, after each object whose migration would otherwise see it unfinished.
     pub(super) fn upgrade_in_order(&self, instance: &Rc<Instance>) -> Step<()> {
-        let mut waiting_instances = vec![instance.clone()];
+        let (mut waiting_instances, mut reversal_count) = (vec![instance.clone()], 0_u32);
         while let Some(next) = waiting_instances.last() {
             let take_observer = || {
                 let is_new = |observer: &Reference| waiting_instances.iter().all(|other| other.reference != *observer);
@@ -49,10 +55,42 @@ impl Runner<'_> {
             };
             match self.run_undoable(|| self.run_upgrade(next), take_observer)? {
                 Ok(()) => drop(waiting_instances.pop()),
-                Err(observer) => waiting_instances.push(self.load_object(&observer)?),
+                Err(observer) => {
+                    reversal_count += 1;
+                    if reversal_count >= MIN_TRIAL_REVERSAL_COUNT && reversal_count.is_power_of_two() {
+                        self.upgrade_inner_objects(next)?;
+                    } else {
+                        waiting_instances.push(self.load_object(&observer)?);
+                    }
+                }
             }
         }
         Ok(())
+    }
+
+    /// Upgrades the objects that a trial of `outer` meets. One that fails stays outdated, for `outer` to meet again.
+    #[cold]
+    fn upgrade_inner_objects(&self, outer: &Rc<Instance>) -> Step<()> {
+        let discard_failure = || {
+            self.upgrades.early_observer.take();
+            self.take_failure(|code| code == ErrorCode::InvalidValue || is_recoverable(code)).map(drop)
+        };
+        let run_trial = || -> Step<()> {
+            self.run_upgrade(outer)?;
+            Err(self.fail(ErrorCode::InvalidValue, "a trial is always undone").into())
+        };
+        self.upgrades.trial_objects.replace(Some(Vec::new()));
+        let result = self.run_undoable(run_trial, discard_failure);
+        let objects = self.upgrades.trial_objects.take().unwrap_or_default();
+        let _ = result?;
+        for object in objects.iter().filter(|object| object.object != outer.reference.object) {
+            let _ = self.run_undoable(|| self.run_upgrade(&self.load_object(object)?), discard_failure)?;
+        }
+        Ok(())
+    }
+
+    fn is_in_trial(&self) -> bool {
+        self.upgrades.trial_objects.borrow().is_some()
     }
 
     /// Must precede each access to the field `name` during [`Self::upgrade_in_order`].
@@ -67,7 +105,7 @@ impl Runner<'_> {
             Progress::Conversion(state) => state.record_use(&name.column),
             Progress::Legacy(state) => state.record_use(&name.column),
         }
-        if observer.reference == instance.reference {
+        if observer.reference == instance.reference || self.is_in_trial() {
             return Ok(());
         }
         let field = ObservedField { name: name.clone(), observer: observer.reference, cell: None };
@@ -84,7 +122,7 @@ impl Runner<'_> {
         kind: UseKind,
     ) -> JsResult<()> {
         let frame = self.get_current_frame()?;
-        let state = frame.iter_upgrades().next().map(|(_, state)| state);
+        let state = frame.iter_upgrades().next().filter(|_| !self.is_in_trial()).map(|(_, state)| state);
         state.map_or(Ok(()), |state| self.record_field_use(state, instance, name, kind))
     }
 

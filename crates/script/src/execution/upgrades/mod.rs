@@ -43,6 +43,8 @@ pub struct Upgrades {
     flushed_values: RefCell<Vec<Value>>,
     /// The object whose migration has used a field too early; see `migration_order.rs`.
     early_observer: Cell<Option<Reference>>,
+    /// The objects that a trial has upgraded, in the order of completion, or `None` outside one; see `migration_order.rs`.
+    trial_objects: RefCell<Option<Vec<Reference>>>,
     /// The keys of the entries that migrations have written, in the classes that gain a property.
     written_entries: RefCell<BTreeSet<Key>>,
     legacy_marks: legacy::Marks,
@@ -115,6 +117,7 @@ impl<'a> Runner<'a> {
             self.flush_fields(instance)?;
             self.upgrades.flushed_values.borrow_mut().extend(instance.take_flushed_values());
         }
+        self.upgrades.trial_objects.borrow_mut().iter_mut().for_each(|objects| objects.push(instance.reference));
         if self.races.needs_accesses() {
             for (name, value) in instance.list_touched_fields() {
                 value.map_or(Ok(()), |value| self.watch_loaded_value(instance, &name, &value))?;
