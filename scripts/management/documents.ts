@@ -2,6 +2,7 @@
 import { Persistent, PersistentMap, create, type Ref } from "vatline";
 
 export class Shelf extends Persistent {
+  static queries = ["readPrefixes"];
   documents = new PersistentMap<number, string>();
 
   writeDocuments(firstKey: number, documents: string[]) {

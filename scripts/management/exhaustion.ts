@@ -6,6 +6,7 @@ function mapRange<T>(count: number, action: (index: number) => T) {
 }
 
 export class Store extends Persistent {
+  static queries = ["getCount", "getEntryCount", "sumContentLengths", "createText", "runLoop"];
   count = 0;
   content: Uint8Array;
   entries = new PersistentMap<number, string>();

@@ -249,8 +249,8 @@ fn dev_refuses_or_repairs_a_broken_migration() {
     let project = create_project();
     let directory = project.path();
     let write_source = |name: &str, members: &str| {
-        let class =
-            format!("export default class Root extends Persistent {{ {members} read() {{ return {{ ...this }}; }} }}");
+        let query = "static queries = ['read']; read() { return { ...this }; }";
+        let class = format!("export default class Root extends Persistent {{ {members} {query} }}");
         fs::write(directory.join(name), format!("import {{ Persistent }} from 'vatline';\n{class}")).unwrap();
     };
     let save_members = |members: &str| write_source("app.ts", members);

@@ -74,6 +74,7 @@ export class Right extends Persistent {
 }
 
 export default class Marketplace extends Persistent {
+  static queries = ["auditInSequence", "auditInParallel"];
   accounts = new PersistentList<Ref<Account>>();
 
   openAccount() {

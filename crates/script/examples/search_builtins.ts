@@ -102,6 +102,7 @@ function listNames(object: object | null, isInheritedListed: boolean): string[] 
 }
 
 export default class Search extends Persistent {
+  static queries = ["listBuiltins", "callBuiltin"];
   listBuiltins() {
     return [...Object.getOwnPropertyNames(globals), ...Object.keys(RECEIVERS)].flatMap((holder) => {
       const receiver = Object(createReceiver(holder));

@@ -18,6 +18,7 @@ use vatline_server::{
 const SOURCE: &str = r#"
 import { Persistent, PersistentMap, create } from "vatline";
 export class Item extends Persistent {
+  static queries = ["count"];
   count(limit: number) { let count = 0; while (count < limit) count++; return count; }
 }
 export default class Root extends Persistent {

@@ -9,6 +9,7 @@ class SelfPaymentError extends Error {
 }
 
 export class Account extends Persistent {
+  static queries = ["getBalance", "deposit"];
   balance = new Counter(0, { min: 0 });
   viewer?: Ref<Account>;
   successors: Ref<Account>[] = [];
@@ -60,6 +61,7 @@ export class Savings extends Account {
 }
 
 export default class Bank extends Persistent {
+  static queries = ["readAmbientInputs"];
   openAccount(owner: string) {
     return create(Account, [owner], { newVat: true, replicaCount: 3 });
   }

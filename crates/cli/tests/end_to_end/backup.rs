@@ -466,6 +466,7 @@ fn a_row_that_is_read_in_several_parts_is_restored_whole() {
     let source_path = get_backup_path(&cluster, "notes.ts");
     let source = r#"import { Persistent } from "vatline";
         export default class Notes extends Persistent {
+          static queries = ["check"];
           [name: `note${number}`]: string;
           fill() { for (let index = 0; index < 6; index++) this[`note${index}`] = `${index}`.repeat(1_000_000); }
           check() { return [0, 1, 2, 3, 4, 5].every((index) => this[`note${index}`] === `${index}`.repeat(1_000_000)); }

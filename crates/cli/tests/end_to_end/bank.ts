@@ -1,6 +1,7 @@
 import { Counter, Persistent, PersistentList, create, facet, revoke, send, type Ref } from "vatline";
 
 export class Account extends Persistent {
+  static queries = ["getBalance", "getNotes", "deposit"];
   balance = new Counter(0, { min: 0 });
   notes: string[] = [];
   isFrozen = false;
@@ -51,6 +52,7 @@ export class Account extends Persistent {
 }
 
 export default class Bank extends Persistent {
+  static queries = ["echo"];
   squares = new PersistentList<number>();
 
   async appendSquares(count: number) {

@@ -22,6 +22,7 @@ const CLOCK_LIBRARY: &str = r#"
     }"#;
 const APPLICATION: &str = "import { Persistent, getRef, send } from 'vatline';
     export default class Root extends Persistent {
+      static queries = ['listFired'];
       firedDelays: number[] = [];
       schedule(delayMs: number) { send(getRef(this), { delayMs }).fire(delayMs); return Date.now(); }
       fire(delayMs: number) { this.firedDelays.push(delayMs); }

@@ -12,6 +12,7 @@ use crate::harness::{TestCluster, reserve_ports, wait_until};
 const SOURCE: &str = r#"
 import { Persistent, create } from "vatline";
 export default class Root extends Persistent {
+  static queries = ["logText"];
   constructor() { super(); /* constructor */ }
   createPeer() { return create(Root, [], { newVat: true }); }
   logText(text: unknown) { console.log(text); }

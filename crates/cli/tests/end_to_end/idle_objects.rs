@@ -29,6 +29,12 @@ impl Fixture {
         let path = format!("{}/tests/fixtures/idle_objects/release-{release}.tar.xz", env!("CARGO_MANIFEST_DIR"));
         let directory = TempDir::new().unwrap();
         assert!(Command::new("tar").args(["-xJf", &path]).current_dir(&directory).status().unwrap().success());
+        // The archive has the sources as its release compiled them.
+        for path in ["deploy-4.ts", "deploy-5.ts"].map(|name| directory.path().join(name)) {
+            let source = fs::read_to_string(&path).unwrap();
+            fs::write(&path, source.replace("extends Persistent {", "extends Persistent { static queries = ['read'];"))
+                .unwrap();
+        }
         let initializer_options = if release == "0.3.0" { &[][..] } else { &INITIALIZER_OPTIONS };
         Self { directory, has_recorded_enums: release != "0.1.0", initializer_options }
     }

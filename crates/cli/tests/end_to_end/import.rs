@@ -14,6 +14,7 @@ const SOURCE: &str = "import { Counter, Persistent, PersistentMap, create, repla
       resetAccess() { return replaceRef(this); }
     }
     export default class Catalog extends Persistent {
+      static queries = ['getCounts', 'listTitles'];
       titles = new PersistentMap<string, string>();
       rowCount = new Counter();
       isStrict = true;

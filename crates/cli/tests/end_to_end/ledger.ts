@@ -2,6 +2,7 @@ import { Counter, Persistent, PersistentList, PersistentMap, create, facet, getR
 
 /** Moves money in three ways: within one transaction, by a message, and by a timer. */
 export class Account extends Persistent {
+  static queries = ["getState", "countDocuments", "getReceivers", "getStatusOf"];
   balance = 0;
   creditCount = new Counter(0);
   documents = new PersistentMap<number, string>();

@@ -1,6 +1,7 @@
 import { Persistent, PersistentMap, create, getRef, send, type Ref } from "vatline";
 
 export class Item extends Persistent {
+  static queries = ["getCount"];
   count = 0;
   content: Uint8Array;
 
@@ -38,6 +39,7 @@ export class Item extends Persistent {
 }
 
 export default class Root extends Persistent {
+  static queries = ["sumCounts", "createNumbers", "createText", "allocateBuffers", "getFirstEntry", "getEntryCount", "scanUnlessIndexed"];
   items = new PersistentMap<number, Ref<Item>>();
   entries = new PersistentMap<number, string>();
   isIndexed = false;

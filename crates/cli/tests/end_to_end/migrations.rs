@@ -34,6 +34,7 @@ fn write_items(cluster: &TestCluster, members: &str) -> String {
            read() {{ return [(this as any).dollars, (this as any).cents, ...this.steps].join(); }}
          }}
          export default class Root extends Persistent {{
+           static queries = ['countValues'];
            items: Ref<Item>[] = [];
            async addVat(count: number) {{
              const near = await create(Item, [this.items.length], {{ newVat: true }});

@@ -2,6 +2,7 @@ import { Persistent, PersistentMap, create, type Ref } from "vatline";
 
 /** Lists the payments in which it takes part. `count` makes any two of them conflict. */
 export class Account extends Persistent {
+  static queries = ["listPayments"];
   count = 0;
   payments = new PersistentMap<string, number>();
 

@@ -11,6 +11,7 @@ const SOURCE: &str = r#"
 import { Persistent, PersistentMap } from "vatline";
 
 export default class Store extends Persistent {
+  static queries = ["countEntries"];
   entries = new PersistentMap<number, string>();
   setEntries(start: number, count: number, length: number) {
     for (let key = start; key < start + count; key++) this.entries.set(key, "x".repeat(length));

@@ -3,6 +3,7 @@
 import { Persistent, create, send, type Ref } from "vatline";
 
 export class Account extends Persistent {
+  static queries = ["storeLink", "failWith", "measureText"];
   link = "";
 
   storeLink(link: string) {

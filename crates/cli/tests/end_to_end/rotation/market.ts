@@ -1,6 +1,7 @@
 import { Counter, Persistent, create, facet, getRef, replaceRef, send, type Ref } from "vatline";
 
 export class Account extends Persistent {
+  static queries = ["getBalance"];
   balance = new Counter(0);
   note: unknown = null;
 
@@ -43,6 +44,7 @@ export class Account extends Persistent {
 }
 
 export default class Market extends Persistent {
+  static queries = ["getSaleCount", "echo"];
   saleCount = new Counter(0);
 
   openAccount() {
