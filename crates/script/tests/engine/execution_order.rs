@@ -46,7 +46,7 @@ fn migration_follows_the_same_rules() {
     let migrate = |step: &str| {
         let format_source = |members: &str| {
             format!(
-                "export default class Root extends Persistent {{ total = 0; getTotal() {{ return this.total; }} {members} }}"
+                "export default class Root extends Persistent {{ static queries = ['getTotal']; total = 0; getTotal() {{ return this.total; }} {members} }}"
             )
         };
         let mut harness = Harness::new(&format_source(""));

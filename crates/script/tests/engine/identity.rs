@@ -7,6 +7,7 @@ use crate::harness::*;
 const APPLICATION: &str = "
 const DEFAULTS = { sold: 0 };
 export default class Root extends Persistent {
+  static queries = ['read', 'describeStored'];
   list: any[] = []; index = new Map<any, any>(); latest: any; other = [0]; first: any; second: any;
   entries = new PersistentMap<number, any>();
   add() { this.latest = { sold: 0, tags: [] }; this.list.push(this.latest); this.index.set('a', this.latest); }

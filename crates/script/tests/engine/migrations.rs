@@ -99,7 +99,7 @@ fn store_cycle(cents: &str, conversion: &str, rate: &str) -> (Cluster, [vatline_
              async migrate() {{ this.total = this.rates.length * await this.account!.read(); }}"
         ),
         &format!(
-            "static version = 2; {cents}
+            "static version = 2; static queries = ['read']; {cents}
              async migrate() {{ {}; delete this.dollars; }}",
             conversion.replace('$', "this.dollars * await this.item.getRate()")
         ),

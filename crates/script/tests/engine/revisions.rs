@@ -13,6 +13,7 @@ class Holder extends Persistent {
   async tryReplacement(target: Ref<Root>) { await tryCall(target).replaceAndFail(); return target.read(); }
 }
 export default class Root extends Persistent {
+  static queries = ['replace'];
   read() { return 1; }
   createHolder() { return create(Holder, [], { newVat: true }); }
   share() { return facet(this, ['read']); }

@@ -8,7 +8,7 @@ const FIRST: &str = "export default class Root extends Persistent {
 }";
 
 const SECOND: &str = "export default class Root extends Persistent {
-  static version = 2;
+  static version = 2; static queries = ['read'];
   price = 0; doubled = this.price * 2; history = new PersistentMap<number, number>(); migrations: number[] = []; balance: any;
   async migrate(fromVersion: number) {
     this.history.set(1, this.doubled);
@@ -79,6 +79,7 @@ fn query_commits_an_upgrade_that_an_undone_call_has_shown() {
     let other = [harness.call("make", &[]).unwrap()];
     harness.deploy(
         "export default class Root extends Persistent {
+           static queries = ['read'];
            price = 5; balance = 7; id = Math.random(); touch() {} fail() { throw new Error(String(this.id)); }
            async read(other: Ref<Root>) { return (await tryCall(other).fail()).error.message; }
          }",
