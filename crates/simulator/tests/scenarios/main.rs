@@ -26,6 +26,7 @@ mod founding;
 mod group_commit;
 mod idle_vats;
 mod large_commits;
+mod large_queries;
 mod live_queries;
 mod messages;
 mod migrations;

@@ -46,9 +46,12 @@ impl Executor {
         self.resume(context, transaction);
     }
 
-    /// Ends the transaction without an outcome, so that its id can be used again. A handler and the next large commit sleep instead.
+    /// Ends the transaction without an outcome, so that its id can be used again. A handler sleeps instead, and so does the next large
+    /// commit until its deadline.
     pub(super) fn refuse(&mut self, context: &mut Context, mut transaction: Box<Transaction>, failure: Failure) {
-        if transaction.is_delivery() || self.large_commits.is_waiting(transaction.id) {
+        let waits_for_room =
+            self.large_commits.is_waiting(transaction.id) && transaction.check_deadline(context.host).is_ok();
+        if transaction.is_delivery() || waits_for_room {
             transaction.invalidate_reads();
             self.release_reservations(context, &mut transaction);
             return self.suspend(context, transaction, Phase::Sleeping);
