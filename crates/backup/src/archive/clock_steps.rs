@@ -49,6 +49,13 @@ fn is_step_undone(offset_before: i64, offset_after: i64, later_offset: i64) -> b
 }
 
 impl NodeHeaders {
+    /// Omits the header of a spool file from before a restart, which can be older than its predecessor with no step of any clock.
+    pub fn add_header(&mut self, id: ObjectId, header: CaptureHeader) {
+        let is_inherited =
+            header.fence == Timestamp(0) && self.headers.last().is_some_and(|(_, last)| header.clock < last.clock);
+        self.headers.extend((!is_inherited).then_some((id, header)));
+    }
+
     /// Continues `headers` with the objects of `series`, which are those of this node, until none can precede `time`. Skips damage.
     async fn read_later_headers(
         &mut self,
@@ -74,7 +81,7 @@ impl NodeHeaders {
             && let Some((id, header)) = reader.try_next().await?
         {
             match header {
-                Some(header) => self.headers.push((id, header)),
+                Some(header) => self.add_header(id, header),
                 None if !self.last_headers.contains_key(&id.series) && self.has_passed(time) => break,
                 None => {}
             }

@@ -131,6 +131,8 @@ struct Planner<'a> {
     earlier_histories: Vec<HistoryId>,
     /// Why the last invalid reports of each node were invalid, and the clock after which that has no effect.
     defects: BTreeMap<NodeId, (String, Timestamp)>,
+    /// The defects that valid reports have followed. A later invalidation has another cause, and does not prolong them.
+    ended_defects: Vec<(String, Timestamp)>,
     /// Those that continue after the backup, each from the first object that is read.
     series: Vec<Series>,
     /// A series has objects before and after the backup's cut, so its reports can be from while the backup was taken.
@@ -161,6 +163,7 @@ impl<'a> Planner<'a> {
             new_timelines: unstarted.map(|(id, timeline)| (*id, (backup_point, timeline.clone()))).collect(),
             earlier_histories: vec![HistoryId::default()],
             defects: BTreeMap::new(),
+            ended_defects: Vec::new(),
             damaged_blocks: Vec::new(),
             series: Vec::new(),
             has_enclosing_series: false,
@@ -280,6 +283,7 @@ impl<'a> Planner<'a> {
         match damage {
             Some((id, error, complete)) => {
                 let defect = format!("cannot use {}: {error:#}", id.to_path());
+                self.ended_defects.clear();
                 (self.complete, self.defects) = (complete, [(id.node, (defect, Point::MAX.clock))].into());
             }
             None => self.update_complete_point(),
@@ -303,14 +307,16 @@ impl<'a> Planner<'a> {
             }
             return Ok(Ok(()));
         }
-        if let Some((_, clock)) = self.defects.get_mut(&id.node).filter(|_| !had_current_reports) {
+        if had_current_reports {
+            self.ended_defects.extend(self.defects.remove(&id.node));
+        } else if let Some((_, clock)) = self.defects.get_mut(&id.node) {
             *clock = header.clock;
         }
         if is_passing_time {
             self.former_leaders.add_reports(&self.progress, id.node, true);
         }
         if matches!(self.target, RecoveryTarget::Time(_)) {
-            self.node_headers.entry(id.node).or_default().headers.push((id, header));
+            self.node_headers.entry(id.node).or_default().add_header(id, header);
         }
         let interval = self.times.add_header(id.node, header);
         self.archive_time = interval.start.time;
@@ -439,8 +445,8 @@ impl<'a> Planner<'a> {
 
     /// Returns why the archive may be complete only up to an earlier point than its nodes had reached.
     fn find_defect(&self) -> Option<String> {
-        let defect =
-            self.defects.values().filter(|(_, clock)| *clock > self.complete.clock).min_by_key(|(_, clock)| clock);
+        let defects = self.defects.values().chain(&self.ended_defects);
+        let defect = defects.filter(|(_, clock)| *clock > self.complete.clock).min_by_key(|(_, clock)| clock);
         let rolled_back =
             self.progress.timelines.iter().find(|(_, timeline)| {
                 timeline.is_rolled_back || (timeline.precedes_backup && !self.has_enclosing_series)

@@ -174,3 +174,27 @@ fn a_waiting_call_of_a_former_leader_does_not_move_the_cut() {
     assert_exact_recovery(&model, 4500, "before the commit");
     assert_exact_recovery(&model, 4600, "after the commit");
 }
+
+/// The first object of a series has the header of the last inherited spool file, if no capture has preceded it.
+#[test]
+fn an_inherited_header_after_a_restart_is_no_step_of_the_clocks() {
+    let mut model = Model::start_with_backup();
+    model.run_for(6000);
+    for node in 1..=3 {
+        model.start_node(node);
+        model.upload_object(node, |index| {
+            let CaptureHeader { clock, time, .. } = index.header;
+            // The offsets of two processes differ by nanoseconds.
+            (index.header.clock.0, index.header.time.0) = (clock.0 - 3_000_000_000 + 100, time.0 - 3_000_000_000);
+            (index.header.fence, index.reports) = (Timestamp(0), Vec::new());
+        });
+    }
+    model.run_with_reports(3000, |_, index| {
+        (index.header.is_full, index.header.clock.0) = (true, index.header.clock.0 + 100)
+    });
+    (1..=3).for_each(|node| model.start_node(node));
+    model.run_for(4000);
+    for time_ms in (3020..12_000).step_by(350) {
+        assert_exact_recovery(&model, time_ms, "after a restart");
+    }
+}

@@ -51,3 +51,19 @@ fn a_timeline_without_content_that_was_idle_during_the_backup_is_no_rollback() {
     assert_eq!(model.recover(RecoveryTarget::Time(time)), Ok((time, model.count_transfers(time))));
     assert!(model.recover(RecoveryTarget::Latest).unwrap().0 > convert_ms(6000));
 }
+
+#[test]
+fn an_empty_disk_does_not_revive_the_defect_of_a_spool_file_from_before_the_backup() {
+    let mut model = Model::start();
+    model.history = HistoryId(6);
+    model.upload_object(3, |index| index.header.history = HistoryId(5));
+    model.run_with_reports(2500, |_, index| index.header.is_full = true);
+    model.take_backup();
+    model.run_for(3000);
+    // It uploads once before a peer tells it of the rollbacks.
+    model.start_node(3);
+    model.upload_object(3, |index| index.header.history = HistoryId::default());
+    model.time_ms += 300;
+    model.upload_object(3, |index| index.header.is_full = true);
+    assert!(model.recover(RecoveryTarget::Latest).unwrap().0 > convert_ms(4000));
+}
