@@ -34,6 +34,7 @@
 - [A recovery took the uploads of empty disks for proof that a vat had not started](backup/empty-disks-prove-vat-unstarted.md)
 - [With a full spool and a small memory budget, calls and outcome requests got no answer](backup/full-spool-leaves-calls-unanswered.md)
 - [A spare that was idle during a backup stopped every recovery at that backup](backup/idle-spare-stops-recovery.md)
+- [Headers from before a restart made a recovery fail with a false cause](backup/inherited-headers-cause-false-errors.md)
 - [A restore that was killed in its last step could not be repeated](backup/interrupted-restore.md)
 - [A recovery did not find an archive whose `location` ends in the cluster's id](backup/location-ends-in-cluster-id.md)
 - [The loss of a cluster lost up to two upload intervals](backup/loss-is-twice-the-upload-interval.md)
@@ -138,6 +139,7 @@
 - [The race detector let a right be sold twice](concurrency/race-detector-misses.md)
 - [A read next to the end of a concurrent function was not checked](concurrency/read-next-to-join.md)
 - [The race check missed a read through a prototype](concurrency/read-through-prototype.md)
+- [A job oversold if a package or a call of `resolve` passed on its check](concurrency/relayed-check-oversells.md)
 - [Reordered updates committed wrong amounts](concurrency/reordered-updates.md)
 - [Concurrent functions committed the order of their execution](concurrency/reordered-writes.md)
 - [A serial execution committed the right values in the wrong records](concurrency/serial-execution-exchanges-values.md)
@@ -214,6 +216,7 @@
 - [An edit in the body of a method was refused as a change of a field's type](deploys/method-edit-changes-field-type.md)
 - [`migrate` read a method in place of an undefined field](deploys/method-hides-undefined-field.md)
 - [A migration read another object in the middle of its migration](deploys/migration-reads-unfinished-object.md)
+- [A migration was repeated for each of thousands that interleaved with it](deploys/migration-repeats-for-each-inner-one.md)
 - [A migration ran within the transaction of its first caller](deploys/migration-runs-within-caller.md)
 - [A migration moved a renumbered enum member without converting it](deploys/moved-enum-member-is-misread.md)
 - [A moved enum member passed for a converted one](deploys/moved-enum-member-passes-for-converted.md)
@@ -278,6 +281,7 @@
 - [The input type of a task queue could never change](deploys/task-type-cannot-change.md)
 - [A template literal hid the migration of a bundle of 0.1.0](deploys/template-literal-hides-migration.md)
 - [A step that a deploy cannot analyze gives an idle object another value](deploys/unchecked-step-diverges.md)
+- [An undeclared field that was `undefined` hid a newer method](deploys/undefined-field-hides-method.md)
 - [An unneeded `--accept-change` in a script confirmed every later change](deploys/unneeded-acceptance-confirms-later-change.md)
 - [An application that an unreleased build deployed does not load](deploys/unreleased-bundle-does-not-load.md)
 - [A value that was stored without a type was read as another type](deploys/untyped-value-misread.md)
@@ -322,6 +326,7 @@
 - [A node that had missed a rollback to before the first deploy made all nodes unready](disks/abandoned-deploy-makes-nodes-unready.md)
 - [A vat that only an abandoned history had kept its disk stale](disks/abandoned-vat-keeps-disk-stale.md)
 - [With the Helm chart, the restore of one volume snapshot lost commits](disks/chart-keeps-witness-on-data-volume.md)
+- [After a `chmod -R` of running nodes, a power loss made every disk untrusted](disks/chmod-and-power-loss.md)
 - [A `chown -R` and one failed disk stopped the cluster](disks/chown-and-empty-disk-lose-cluster.md)
 - [A copied disk waited forever for a removed node](disks/copied-disk-waits-for-removed-node.md)
 - [An old copy of a disk acknowledged a deposed leader](disks/copy-follows-deposed-leader.md)
@@ -377,6 +382,7 @@
 - [TLS state and spare capacity escaped the memory budget](memory/connection-state-exceeds-budget.md)
 - [The engines of many shards filled the memory budget for good](memory/engines-of-shards-exhaust-memory.md)
 - [An execution within the limits was `overloaded` forever](memory/execution-overloaded-forever.md)
+- [One query that timed out made its node refuse every large call](memory/expired-query-keeps-its-room.md)
 - [HTTP watches held results, their JSON and threads outside every limit](memory/http-watch-results.md)
 - [Calls that read many long keys exceeded the memory budget](memory/long-read-keys-exceed-budget.md)
 - [After the return of a lost vat, queued handlers kept the memory that they waited for](memory/queued-handlers-keep-vats-active.md)
@@ -529,6 +535,7 @@
 - [Dates, Chinese text and a function's name differed from Node.js](runtime/dates-and-collation.md)
 - [A changed copy of an entry was lost after two writes, and a stored one was reported as lost](runtime/entry-copy-has-wrong-source.md)
 - [The new rule for copies of entries lost a debit, and aborted correct programs](runtime/entry-copy-rule-loses-and-refuses-changes.md)
+- [A change of an entry's copy was lost if a value from another copy equaled it](runtime/equal-value-hides-lost-entry-change.md)
 - [A cursor escaped the range of `listPage`, and `{ ...this }` returned an index's own reference](runtime/index-gives-excess-authority.md)
 - [An index took an accessor for a field, and a deleted field for none](runtime/index-misjudges-fields.md)
 - [A job counted the retry of a dead letter before its failure](runtime/job-counts-retry-before-failure.md)

@@ -95,11 +95,15 @@ impl LogWitness {
 
     /// Logs the first of consecutive errors.
     pub fn write_sequence(&mut self, LogSequence(sequence): LogSequence) {
-        let WitnessedLog { current_branch, inactive_branches, max_sequence, .. } = &mut self.witnessed;
+        let WitnessedLog { current_branch, inactive_branches, max_sequence, marker_change_time, .. } =
+            &mut self.witnessed;
         *max_sequence = sequence.max(*max_sequence);
         let marker = self.boot_marker.as_ref().and_then(|marker| marker.metadata().ok());
         let (seconds, nanoseconds) =
             marker.map_or((0, 0), |marker| (marker.ctime() as u64, marker.ctime_nsec() as u64));
+        // The file system makes a change of the marker durable by itself, and a start must then find it here.
+        let change_time = (seconds as i64, nanoseconds as i64);
+        self.needs_sync |= std::mem::replace(marker_change_time, change_time) != change_time;
         let header = [sequence, current_branch.id, *max_sequence, 0, seconds, nanoseconds];
         let words = header.into_iter().chain(inactive_branches.iter().flat_map(|branch| [branch.sequence, branch.id]));
         let mut contents = [[0; 8]; WORD_COUNT];
