@@ -21,6 +21,18 @@ around a lost majority, in two runs each. The load average was 160 to 470, so th
 
 **Test.** `backlog_of_wide_conflicting_calls_ends_within_2_s_of_a_pause` holds in the simulator, which charges nothing for an execution.
 
+## In the simulator
+
+A mix like that of the script ran on seven nodes at a slowdown of 20, with 620 operations a second, which is about their capacity. The hot account's leader was down in seconds 2 to 4 of 12.
+
+| Eight seeds | Mean latency, s | Never committed | Seeds with a slow request in the last two seconds |
+|---|---|---|---|
+| Before | 0.69 | 126 | 7 |
+| [Retries in the stream](wide-payments-collapse.md), and [no exclusion for conflicts](../streams/repeat-loses-its-locks.md#conflicts-made-calls-commit-alone) | 0.25 | 1 | 5 |
+
+Two kinds of refusal remain frequent in the traces. Reservations outside any stream cover hot rows, probably those of the queries that read all accounts.
+And a call that meets a branch of another stream on a hot row gets its reservation at once, and is refused again.
+
 ## The strict fault tests
 
 Two runs of `history/strict_fault_tests` on a debug build, at a load average near 80, passed `mixed-rate` and failed the form `availability`: without the directory,

@@ -1,4 +1,4 @@
-# Calls that were repeated after short timeouts made a hot object commit one call at a time (partly open)
+# Calls that were repeated after short timeouts made a hot object commit one call at a time
 
 An independent tester, a model, found it. Script: `open/recent/hot_object_stays_slow_with_short_timeouts`. It was a regression of [the repeat's age](repeat-loses-its-age.md).
 
@@ -30,6 +30,24 @@ and for up to the number of nodes times that while others stopped the stream. It
 
 **Cost.** A shard keeps up to 4 MiB of locks for repeats.
 
-**Still open.** The script fails on a debug build on four busy cores, where steps take 25 to 90 ms and the normal latency exceeds the timeout. With kept locks and the bound, the rate fell from
-between 358 and 729 to between 52 and 78 a second, in three runs. With kept locks alone, one run passed (962 to 422) and one failed (873 to 185). With the bound, the nodes made about 30 executions and 6 attempts for each commit, streams opened and closed, and a call waited 3 s for locks.
-That collapse needs a shortage of CPU time, which the simulator's test lacks. It is not traced further, and no optimized build was tried.
+## Conflicts made calls commit alone
+
+With kept locks, the script still fell from about 1,200 to 70 commits a second, also on an optimized build. It needs saturated nodes, and the simulator shows it once its nodes pay for their work.
+
+**Cause.** A conflict added as much to the score as a wrong prediction, and a repeat inherited the score. One call that commits alone gives every other call a conflict, so ten of them excluded all others.
+
+**Fix.** The score counts only wrong predictions, and a call commits alone after ten. It also does so after 48 streamed attempts, which ends any loop of refusals, but a repeat does not inherit those.
+
+Commits in the 8 s after a pause, as a share of those before it, with a timeout of 100 ms:
+
+| Variant | Seeds 1 to 6 |
+|---|---|
+| Before | 48, 58, 29, 54, 44, 85% |
+| Now | 77, 70, 66, 82, 82, 89% |
+
+Those 8 s include the return of the leadership. When a repeat still inherited one point for each attempt, the rate fell again in both seeds that we ran.
+
+**Test.** `calls_with_short_timeouts_regain_their_commit_rate_after_a_pause` (simulator).
+
+**Cost.** A call that must commit alone gets there later: the longest of `call_keeps_its_age_through_repeats_after_timeouts` took 4.2 to 8.3 s in four seeds, against 4.2 to 5.5 s.
+A call whose hot rows are in two streams can make more attempts. By itself, this change raised the mean latency of [a mixed load](../admission/backlog-after-fault.md#in-the-simulator) from 0.69 to 0.99 s.

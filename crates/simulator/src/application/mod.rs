@@ -69,6 +69,11 @@ impl ApplicationCluster {
         }
     }
 
+    /// Keeps `nodes` down during `period` of the next schedule.
+    pub fn schedule_crashes(&mut self, nodes: Vec<NodeId>, period: Range<Duration>) {
+        self.outage = Some((nodes, period));
+    }
+
     /// Returns the node that last answered a request for `timeline`.
     pub fn get_leader(&self, timeline: TimelineId) -> NodeId {
         self.client.get_route(timeline)
@@ -197,7 +202,7 @@ impl ScheduleRunner for ApplicationCluster {
         let replicas = &self.client.placement[timeline.0 as usize];
         let nodes: Vec<_> = self.cluster.list_nodes().filter(|node| !replicas.contains(node)).take(2).collect();
         ensure!(nodes.len() == 2, "an outage needs 2 nodes without a replica of timeline={timeline}, got {nodes:?}");
-        self.outage = Some((nodes, period));
+        self.schedule_crashes(nodes, period);
         Ok(())
     }
 }

@@ -217,6 +217,11 @@ impl Limits {
         (utilization >= 1.0 || has_queue()).then_some(utilization)
     }
 
+    /// Returns true from a load above the target until its reports end.
+    pub fn is_loaded(&self, resource: Resource) -> bool {
+        self.limits.get(&resource).is_some_and(|limit| limit.loaded_until.is_some())
+    }
+
     pub fn has_room(&self, resource: Resource) -> bool {
         self.get_shortage(resource).is_none()
     }

@@ -2,6 +2,7 @@
 
 use std::{sync::Arc, time::Duration};
 
+use vatline_commit::stream::Stream;
 use vatline_model::TransactionId;
 
 use crate::{
@@ -14,11 +15,11 @@ use crate::{
     wire::TaskId,
 };
 
-/// A call that reaches this score commits alone, and locks its hot rows like any others. That stops the stream for
-/// a whole commit, so it must not follow from a few conflicts, and even less from a failover.
-const MAX_REFUSAL_SCORE: u32 = 48;
-/// What a conflict or a wrong prediction adds to the score. Every attempt adds 1.
-const REFUSAL_COST: u32 = 4;
+/// A call with this many wrong predictions commits alone, and locks its hot rows like any others. That gives all other calls of
+/// the stream a conflict. So conflicts do not count, or each such call would cause further ones.
+const MAX_REFUSAL_SCORE: u32 = 10;
+/// A call also commits alone after this many streamed attempts within one request, which ends any loop of refusals.
+const MAX_ATTEMPT_COUNT: u32 = 48;
 
 /// Who gets the answer of a call.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -88,7 +89,12 @@ impl Call {
 /// What a call remembers of its attempts in streams.
 #[derive(Debug, Default)]
 pub(super) struct StreamHistory {
+    /// The number of its wrong predictions, including those of earlier requests with its id.
     pub refusal_score: u32,
+    /// Only those of this request.
+    pub attempt_count: u32,
+    /// The stream that it joins if it uses no hot row. See [`super::Executor::choose_retry_stream`].
+    pub retry_stream: Option<Arc<Stream>>,
     /// The [`crate::stream::Widening::range_row_count`] of its latest streamed attempt.
     pub range_row_count: Option<u32>,
     /// Its latest attempt, if that was streamed and has ended.
@@ -126,15 +132,15 @@ impl KeptLocks {
 
 impl StreamHistory {
     pub fn is_excluded(&self) -> bool {
-        self.refusal_score >= MAX_REFUSAL_SCORE
+        self.refusal_score >= MAX_REFUSAL_SCORE || self.attempt_count >= MAX_ATTEMPT_COUNT
     }
 
     pub fn record_attempt(&mut self) {
-        self.refusal_score += 1;
+        self.attempt_count += 1;
     }
 
-    pub fn record_refusal(&mut self) {
-        self.refusal_score += REFUSAL_COST;
+    pub fn record_wrong_prediction(&mut self) {
+        self.refusal_score += 1;
     }
 
     pub fn exclude_call(&mut self) {

@@ -12,6 +12,7 @@ use vatline_model::{Key, Lane, Row, RowAddress, TimelineId, admin::call_times::C
 use super::{Call, Executor, Kind, Phase, Transaction, answers::Durability, call::KeptLocks};
 use crate::{
     Host,
+    admission::Resource,
     cells::{Footprint, Footprints, RowFootprint, Workspace},
     context::Context,
     outcomes::Verdict,
@@ -71,7 +72,7 @@ impl PreparedBranch {
 }
 
 impl Executor {
-    /// Returns the stream that the transaction should join, if it uses a hot row.
+    /// Returns the stream that the transaction should join, if it uses a hot row or has a retry stream.
     pub(super) fn find_stream(
         &self,
         context: &Context,
@@ -88,7 +89,38 @@ impl Executor {
                 hot_rows.push(address);
             }
         }
-        Some(Destination { stream: chosen?.clone(), hot_rows })
+        Some(Destination { stream: chosen.or_else(|| self.get_retry_stream(transaction))?.clone(), hot_rows })
+    }
+
+    pub(super) fn get_retry_stream<'a>(&'a self, transaction: &'a Transaction) -> Option<&'a Arc<Stream>> {
+        let stream = transaction.as_call()?.stream_history.retry_stream.as_ref()?;
+        Some(self.hot_hints.get_latest_stream(stream))
+    }
+
+    /// Lets a call with a conflict join the stream whose calls have conflicts in the same timelines, while locks have a queue there.
+    ///
+    /// Outside that stream, its reservations would refuse the stream's calls, and theirs would refuse the next call outside. With wide
+    /// calls, each such conflict causes several more. Within it, they all share their locks.
+    pub(super) fn choose_retry_stream(
+        &mut self,
+        context: &Context,
+        transaction: &mut Transaction,
+        footprints: &Footprints,
+    ) {
+        let Some(Call { stream_history: history, .. }) = transaction.as_call_mut() else { return };
+        let (now, timelines) = (context.host.now, footprints.keys().copied());
+        if let Some(last) = &history.last_submission {
+            let lifetime = context.services.timeouts().streamed_attempt;
+            self.hot_hints.record_conflict(now, timelines.clone(), &last.stream, lifetime);
+        }
+        let has_lock_queue = || timelines.clone().any(|timeline| self.limits.is_loaded(Resource::Locks(timeline)));
+        if history.retry_stream.is_none() && has_lock_queue() {
+            let streams = timelines.filter_map(|timeline| self.hot_hints.get_conflicting_stream(now, timeline));
+            history.retry_stream = streams
+                .filter(|stream| context.services.router.get_health(stream.sequencer) == Health::Healthy)
+                .reduce(|chosen, stream| if is_preferred(stream, chosen) { stream } else { chosen })
+                .cloned();
+        }
     }
 
     /// Returns the stream of the row at `address`, if `row` uses hot columns of it.
@@ -134,7 +166,7 @@ impl Executor {
     pub(super) fn join_stream(
         &mut self,
         context: &mut Context,
-        transaction: Box<Transaction>,
+        mut transaction: Box<Transaction>,
         Destination { stream, hot_rows }: Destination,
         mut footprints: Footprints,
         mut inputs: Vec<(RowAddress, Row)>,
@@ -143,6 +175,7 @@ impl Executor {
         if context.services.router.check_health(context.host, sequencer) != Health::Healthy {
             // The transaction does not use that timeline, and its hot rows will soon name another.
             hot_rows.iter().for_each(|address| self.hot_hints.remove_hint(address));
+            transaction.expect_call().stream_history.retry_stream = None;
             return self.retry(context, transaction, &footprints, vec![(sequencer, Refusal::Unready)]);
         }
         self.hot_hints.record_method(context.host.now, &transaction.invocation.method);
@@ -290,7 +323,9 @@ impl Executor {
             let history = &mut transaction.expect_call().stream_history;
             let is_conflict = matches!(refusal, Refusal::Conflict(_));
             if is_conflict || matches!(refusal, Refusal::Uncovered(_)) {
-                history.record_refusal();
+                if !is_conflict {
+                    history.record_wrong_prediction();
+                }
                 history.kept_locks = (!is_conflict || streamed.has_kept_locks)
                     .then(|| Arc::new(KeptLocks::new(&streamed.submission, history.range_row_count)));
             }

@@ -2,7 +2,7 @@
 //!
 //! Otherwise each repeat would be the youngest transaction, and a call whose turn takes longer than its timeout would starve.
 //! The repeat also continues with what the earlier attempts have found out: the locks that a stream requires, and the timeouts
-//! that a large attempt needs. Its refusals by a stream are passed on too, but not through an overload.
+//! that a large attempt needs. Its wrong predictions are passed on too, but not through an overload.
 
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -49,7 +49,8 @@ impl UndecidedCalls {
         let Some((id, call)) = transaction.get_call_id().zip(transaction.as_call()) else { return };
         let (priority, refusal_score) = (transaction.priority, call.stream_history.refusal_score);
         let min_timeout_extension = call.min_timeout_extension;
-        let has_retried = transaction.admission.has_conflicted || refusal_score > 0 || !min_timeout_extension.is_zero();
+        let has_streamed = refusal_score > 0 || call.stream_history.attempt_count > 0;
+        let has_retried = transaction.admission.has_conflicted || has_streamed || !min_timeout_extension.is_zero();
         if (has_retried || call.is_continued) && self.calls.get(&id).is_none_or(|other| priority < other.priority) {
             let round = transaction.reads.round;
             let refusal_score = if is_overload { 0 } else { refusal_score };

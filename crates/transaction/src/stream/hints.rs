@@ -27,6 +27,8 @@ pub(crate) struct HotHints {
     streams: BTreeMap<TimelineId, Arc<Stream>>,
     /// For each method that has recently joined a stream, with the expiry.
     widenings: BTreeMap<String, (Widening, Duration)>,
+    /// For each timeline, the preferred stream among those whose calls have recently reserved there, with the expiry.
+    conflicting_streams: BTreeMap<TimelineId, (Arc<Stream>, Duration)>,
 }
 
 impl HotHints {
@@ -97,6 +99,29 @@ impl HotHints {
 
     pub fn remove_hint(&mut self, address: &RowAddress) {
         self.rows.remove(address);
+    }
+
+    /// Records that a call of `stream` reserves in `timelines`.
+    pub fn record_conflict(
+        &mut self,
+        now: Now,
+        timelines: impl Iterator<Item = TimelineId>,
+        stream: &Arc<Stream>,
+        lifetime: Duration,
+    ) {
+        if self.conflicting_streams.len() >= MAX_HINT_COUNT {
+            self.conflicting_streams.clear();
+        }
+        for timeline in timelines {
+            if self.get_conflicting_stream(now, timeline).is_none_or(|known| !is_preferred(known, stream)) {
+                self.conflicting_streams.insert(timeline, (stream.clone(), now.monotonic + lifetime));
+            }
+        }
+    }
+
+    pub fn get_conflicting_stream(&self, now: Now, timeline: TimelineId) -> Option<&Arc<Stream>> {
+        let (stream, expiry) = self.conflicting_streams.get(&timeline)?;
+        (now.monotonic < *expiry).then_some(stream)
     }
 
     pub fn record_method(&mut self, now: Now, method: &str) {

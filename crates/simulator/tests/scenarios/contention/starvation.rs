@@ -16,7 +16,8 @@ use vatline_simulator::{
     application::{build_application, create_script_engine},
     checker::Violation,
     clients::{Route, TaskId},
-    cluster::ClusterOptions,
+    cluster::{ClusterOptions, Processor, ProcessorCosts},
+    measure_seeds,
 };
 use vatline_value::Value;
 
@@ -123,21 +124,32 @@ fn call_keeps_its_age_through_repeats_after_timeouts() -> TestResult {
     Ok(())
 }
 
-/// Returns the commits of 72 clients that call `buyThroughAgent` with the catalog and four agents, in 4 s after a first second.
-fn count_commits(timeout_ms: u32) -> Result<u64, Violation> {
-    let mut market = Market::start(1, 9)?;
-    let tokens = market.catalogs[..1].iter().chain(&market.buyers[..4]);
-    let objects = Value::Array(tokens.map(|&token| token.into()).collect());
-    market.buyers = market.buyers.repeat(8);
-    market.tasks.resize(market.buyers.len(), None);
-    market.set_sync_delay(Duration::from_millis(20));
-    market.timeout_ms = timeout_ms;
-    let mut counts = Vec::new();
-    for duration in [SECOND, 4 * SECOND] {
-        market.run_buyers(duration, "buyThroughAgent", |_| objects.clone())?;
-        counts.push(sum_reports(&market.simulation, None, |report| report.cross_timeline_commits_total));
+impl Market {
+    fn start_for_agents(seed: u64, clients_per_buyer: usize, timeout_ms: u32) -> Result<Self, Violation> {
+        let mut market = Self::start(seed, 9)?;
+        market.buyers = market.buyers.repeat(clients_per_buyer);
+        market.tasks.resize(market.buyers.len(), None);
+        Ok(Self { timeout_ms, ..market })
     }
-    Ok(counts[1] - counts[0])
+
+    /// Calls `buyThroughAgent` with the catalog and four agents for `duration`, and returns the number of commits.
+    fn buy_through_agents(&mut self, duration: Duration) -> Result<u64, Violation> {
+        let tokens = self.catalogs[..1].iter().chain(&self.buyers[..4]);
+        let objects = Value::Array(tokens.map(|&token| token.into()).collect());
+        let sum_commits =
+            |market: &Self| sum_reports(&market.simulation, None, |report| report.cross_timeline_commits_total);
+        let initial_count = sum_commits(self);
+        self.run_buyers(duration, "buyThroughAgent", |_| objects.clone())?;
+        Ok(sum_commits(self) - initial_count)
+    }
+}
+
+/// Returns the commits of 72 clients in 4 s after a first second.
+fn count_commits(timeout_ms: u32) -> Result<u64, Violation> {
+    let mut market = Market::start_for_agents(1, 8, timeout_ms)?;
+    market.set_sync_delay(Duration::from_millis(20));
+    market.buy_through_agents(SECOND)?;
+    market.buy_through_agents(4 * SECOND)
 }
 
 /// The hot value selects an agent in another vat, so a call needs up to four attempts of about 90 ms.
@@ -152,6 +164,34 @@ fn calls_that_are_repeated_after_short_timeouts_keep_their_commit_rate() -> Test
         );
     }
     Ok(())
+}
+
+/// Returns the commits per second of 261 clients on saturated nodes: before a pause of the catalog's leader, and in the 8 s after it.
+fn measure_rates_around_pause(seed: u64) -> Result<[u64; 2], Violation> {
+    let mut market = Market::start_for_agents(seed, 29, 100)?;
+    market.set_sync_delay(Duration::from_millis(5));
+    let Simulation { cluster, clients, rng, .. } = &mut market.simulation;
+    cluster.are_requests_pipelined = true;
+    for node in cluster.list_nodes() {
+        let processor = Processor::new(rng.random(), cluster.time());
+        cluster.get_machine(node).processor.insert(processor).costs = ProcessorCosts::for_large_machine(8);
+    }
+    let leader = clients.placement[market.catalogs[0].reference.timeline.0 as usize][0];
+    market.buy_through_agents(SECOND)?;
+    let initial_rate = market.buy_through_agents(SECOND)?;
+    market.simulation.cluster.set_paused(leader, true);
+    let paused_rate = market.buy_through_agents(SECOND)?;
+    assert!(paused_rate < initial_rate / 2, "the pause has no effect: paused_rate={paused_rate}");
+    market.buy_through_agents(2 * SECOND)?;
+    market.simulation.cluster.set_paused(leader, false);
+    Ok([initial_rate, market.buy_through_agents(8 * SECOND)? / 8])
+}
+
+#[test]
+fn calls_with_short_timeouts_regain_their_commit_rate_after_a_pause() {
+    let rates = measure_seeds(1..5, |seed| measure_rates_around_pause(seed).unwrap());
+    let [before, after] = [0, 1].map(|index| rates.iter().map(|rates| rates[index]).sum::<u64>() / 4);
+    assert!(before > 400 && after * 10 > before * 6, "rates={rates:?}");
 }
 
 #[test]

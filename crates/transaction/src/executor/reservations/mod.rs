@@ -76,7 +76,13 @@ impl Reservations {
 
 impl Executor {
     /// Fetches the rows of `footprints` again, and holds their locks until the next attempt.
-    pub(super) fn reserve(&mut self, context: &mut Context, transaction: Box<Transaction>, footprints: &Footprints) {
+    pub(super) fn reserve(
+        &mut self,
+        context: &mut Context,
+        mut transaction: Box<Transaction>,
+        footprints: &Footprints,
+    ) {
+        self.choose_retry_stream(context, &mut transaction, footprints);
         let Some(mut transaction) = self.acquire_locks(context, transaction, footprints) else { return };
         transaction.reads.round += 1;
         transaction.reservations.round_count = transaction.reservations.get_round_count() + 1;
@@ -91,7 +97,8 @@ impl Executor {
         // Unrelated objects share a channel, and must not wait for a long execution. See `retry_commit`.
         let omits_channels = is_background && call.is_none_or(|call| call.pending_commit.is_none());
         let last_submission = call.and_then(|call| call.stream_history.last_submission.as_ref());
-        let stream = last_submission.filter(|_| can_join_stream).map(|last| &last.stream);
+        let stream = last_submission.map(|last| &last.stream).or_else(|| self.get_retry_stream(&transaction));
+        let stream = stream.filter(|_| can_join_stream);
         let mut round = Round::new(context.host, &self.fetch_window, footprints.len());
         let mut lock_sets = Footprints::new();
         for (&timeline, footprint) in footprints {

@@ -1,0 +1,99 @@
+//! Payments over 10 to 40 vats, most of which credit one of four hot accounts. Their callers repeat refusals.
+
+use std::time::Duration;
+
+use anyhow::Result;
+use rand::{Rng, SeedableRng, rngs::SmallRng, seq::IndexedRandom};
+use vatline_bench::schedule::{Request, ScheduleRunner, ScheduledRequest};
+use vatline_client::{Token, Value};
+use vatline_simulator::{
+    application::ApplicationCluster,
+    cluster::{ClusterOptions, ProcessorCosts},
+    measure_seeds,
+};
+
+const SECOND: Duration = Duration::from_secs(1);
+/// The payments in each second.
+const RATES: [u32; 11] = [100, 500, 500, 500, 100, 100, 100, 100, 100, 100, 100];
+const HOT_ACCOUNT_COUNT: usize = 4;
+const SOURCE: &str = r#"
+import { Persistent, create, type Ref } from "vatline";
+export class Account extends Persistent {
+  balance = 0;
+  addAmount(amount: number) { return this.balance += amount; }
+  createAccounts(count: number) { return Promise.all(Array.from({ length: count }, () => create(Account, []))); }
+  async pay(payees: Ref<Account>[]) {
+    this.balance -= payees.length;
+    await Promise.all(payees.map((payee) => payee.addAmount(1)));
+    return this.balance;
+  }
+}
+export default class Bank extends Persistent {
+  createAccount() { return create(Account, [], { newVat: true }); }
+}
+"#;
+
+fn parse_tokens(values: &[Value]) -> Vec<Token> {
+    values.iter().map(|value| value.as_token().unwrap()).collect()
+}
+
+/// The leader of the hottest account is killed in the burst, and restarts 3 s later.
+///
+/// Returns the number of payments that never commit, and the send time of the last one that takes over 1 s.
+fn run_burst(seed: u64, node_count: u32) -> Result<(usize, Duration)> {
+    let mut runner =
+        ApplicationCluster::new(seed, ClusterOptions::new(node_count)).with_processors(ProcessorCosts::SMALL_MACHINE);
+    let root = runner.deploy_sources(&[("app.ts", SOURCE)])?;
+    let requests = (0..100).map(|_| Request::call(root, "createAccount", []));
+    let first_accounts = parse_tokens(&runner.run_requests(requests.collect())?);
+    let requests = first_accounts.iter().map(|&account| Request::call(account, "createAccounts", [100.into()]));
+    let lists = runner.run_requests(requests.collect())?;
+    let vats = Vec::from_iter(lists.iter().map(|list| parse_tokens(list.as_array().unwrap())));
+    runner.run_for(SECOND);
+
+    let (hot_accounts, rng) = (&first_accounts[..HOT_ACCOUNT_COUNT], &mut SmallRng::seed_from_u64(seed));
+    let send_times = Vec::from_iter(
+        (0..).zip(RATES).flat_map(|(second, rate)| (0..rate).map(move |index| SECOND * second + SECOND * index / rate)),
+    );
+    let mut expected_balances = [0; HOT_ACCOUNT_COUNT];
+    let mut requests = send_times.iter().map(|&send_time| {
+        let width = rng.random_range(10..=40);
+        let mut payees = Vec::from_iter(vats.choose_multiple(rng, width).map(|vat| *vat.choose(rng).unwrap()));
+        let payer = payees.pop().unwrap();
+        for rank in (0..HOT_ACCOUNT_COUNT).filter(|rank| rng.random_ratio(1, 2 << rank)) {
+            payees.push(hot_accounts[rank]);
+            expected_balances[rank] += 1;
+        }
+        let request = Request::call(payer, "pay", [Value::from_iter(payees)]);
+        ScheduledRequest { send_time, retry_timeout: 10 * SECOND, request }
+    });
+    let leader = runner.get_leader(hot_accounts[0].reference.timeline);
+    runner.schedule_crashes(vec![leader], 2 * SECOND..5 * SECOND);
+    let replies = runner.run_schedule(&mut requests)?;
+
+    let failure_count = replies.iter().filter(|reply| reply.result.is_err()).count();
+    if failure_count == 0 {
+        let requests = hot_accounts.iter().map(|&account| Request::call(account, "addAmount", [0.into()]));
+        assert_eq!(runner.run_requests(requests.collect())?, expected_balances.map(Value::from));
+    }
+    let last_slow = replies.iter().zip(send_times).rfind(|(reply, send_time)| reply.time > *send_time + SECOND);
+    Ok((failure_count, last_slow.map_or(Duration::ZERO, |(_, send_time)| send_time)))
+}
+
+fn check_recovery(node_count: u32) {
+    let results = measure_seeds(1..3, |seed| run_burst(seed, node_count).unwrap());
+    assert!(
+        results.iter().all(|&(failure_count, last_slow_time)| failure_count == 0 && last_slow_time < 9 * SECOND),
+        "expected no failure, and no slow payment from 5 s after the burst: results={results:?}"
+    );
+}
+
+#[test]
+fn backlog_of_a_burst_with_a_killed_leader_ends_within_5_s_on_5_nodes() {
+    check_recovery(5);
+}
+
+#[test]
+fn backlog_of_a_burst_with_a_killed_leader_ends_within_5_s_on_24_nodes() {
+    check_recovery(24);
+}
