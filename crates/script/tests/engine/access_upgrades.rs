@@ -6,8 +6,8 @@ use proptest::{
     strategy::{Strategy, ValueTree},
     test_runner::{Config, RngSeed, TestRunner},
 };
-use vatline_model::{ErrorCode, InvocationKind, Lane};
-use vatline_script::{ScriptEngine, memory::FetchMode};
+use vatline_model::{ErrorCode, InvocationKind};
+use vatline_script::memory::FetchMode;
 use vatline_value::Value;
 
 use crate::{cluster::*, harness::*};
@@ -290,7 +290,7 @@ fn a_migration_is_not_repeated_for_each_of_thousands_that_interleave_with_it() {
     let format_source = |album_members: &str, track_members: &str| {
         format!(
             "export class Track extends Persistent {{
-               constructor(private ledger: Ref<Root>) {{ super(); }} touch() {{}} {track_members}
+               constructor(private ledger: Ref<Root>, private index: number) {{ super(); }} touch() {{}} {track_members}
              }}
              export class Album extends Persistent {{
                constructor(private ledger: Ref<Root>, private tracks: Ref<Track>[]) {{ super(); }} touch() {{}} {album_members}
@@ -298,24 +298,29 @@ fn a_migration_is_not_repeated_for_each_of_thousands_that_interleave_with_it() {
              export default class Root extends Persistent {{
                total = 0; album?: Ref<Album>; add(count: number) {{ this.total += count; }}
                async make() {{
-                 const tracks = Array.from({{ length: {TRACK_COUNT} }}, () => create(Track, [getRef(this)]));
+                 const tracks = Array.from({{ length: {TRACK_COUNT} }}, (_, index) => create(Track, [getRef(this), index]));
                  this.album = await create(Album, [getRef(this), await Promise.all(tracks)]);
                }}
                async read() {{ await this.album!.touch(); return this.total; }}
              }}"
         )
     };
+    let migrate = |album_steps: &str, track_steps: &str| {
+        // A repetition for each track makes over 12 million calls, which exceed even this harness's CPU limit.
+        let mut harness = Harness::new(&format_source("", ""));
+        harness.expect_success("make");
+        let format_migration = |steps: &str| format!("static version = 2; async migrate() {{ {steps} }}");
+        harness.deploy(&format_source(&format_migration(album_steps), &format_migration(track_steps)));
+        harness.call("read", &[])
+    };
     let add = "await this.ledger.add(1);";
     for (steps, outer_count) in [
         (format!("for (const track of this.tracks) {{ {add} await track.touch(); }}"), TRACK_COUNT),
         (format!("{add} for (const track of this.tracks) await track.touch(); {add}"), 2),
     ] {
-        // With the CPU limit of a node. A repetition for each track makes over 12 million calls.
-        let mut harness = Harness::with_engine(ScriptEngine::new(Lane::Background), &format_source("", ""));
-        harness.expect_success("make");
-        let format_migration = |steps: &str| format!("static version = 2; async migrate() {{ {steps} }}");
-        harness.deploy(&format_source(&format_migration(&steps), &format_migration(add)));
-        harness.expect_result("read", &(TRACK_COUNT + outer_count).to_string());
+        expect_json(migrate(&steps, add), &(TRACK_COUNT + outer_count).to_string());
+        let failing_steps = format!("{add} if (this.index === 20) throw new Error('invalid track');");
+        expect_failure(migrate(&steps, &failing_steps), ErrorCode::ApplicationError, "invalid track");
     }
 }
 
