@@ -118,9 +118,9 @@ pub struct Method {
 /// The reason why a query of a method is refused before it runs.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub enum QueryRefusal {
-    /// The application has a `static queries`, and neither the class nor an ancestor lists the method.
+    /// Neither the class nor an ancestor lists the method in `static queries`.
     Unlisted,
-    /// The application has no `static queries`, and the method writes to `this`.
+    /// Release 0.4.0 compiled the application without any `static queries`, and found a write to `this` in the method.
     WritesToThis,
 }
 

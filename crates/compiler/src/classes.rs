@@ -7,10 +7,11 @@ use vatline_bundle::{Field, Method, ValueType, compute_class_id, format_initiali
 use vatline_model::ClassId;
 
 use crate::{
+    compiled_classes::PUBLIC_METHODS,
     diagnostics::Report,
     graph::{Definition, Graph, Meaning},
     guards::GuardBuilder,
-    queries::QueryLists,
+    queries::{self, QUERIES},
     syntax::{list_fields, list_methods, list_parameter_properties},
 };
 
@@ -61,12 +62,15 @@ impl<'a> PersistentClass<'a> {
     pub fn find_callable_methods(&self) -> BTreeMap<String, (&'a Class<'a>, &'a Function<'a>)> {
         let mut methods = BTreeMap::new();
         for &(_, class) in self.lineage.iter().rev() {
+            let has_list = PUBLIC_METHODS.is_declared_by(class);
             for method in list_methods(class).filter(|method| !method.r#static && method.value.body.is_some()) {
                 let Some(name) = method.key.static_name() else { continue };
                 let is_callable = method.kind == MethodDefinitionKind::Method
                     && matches!(method.accessibility, None | Some(TSAccessibility::Public))
                     && !name.starts_with(['_', '#'])
-                    && !matches!(&*name, "migrate" | "constructor");
+                    && !matches!(&*name, "migrate" | "constructor")
+                    // TypeScript allows no private override of a public method.
+                    && (!has_list || PUBLIC_METHODS.contains_method(class, &name) || methods.contains_key(&*name));
                 if is_callable {
                     methods.insert(name.into_owned(), (class, &*method.value));
                 } else {
@@ -136,14 +140,14 @@ impl<'a> ClassTable<'a> {
 
     /// Returns the bundle's classes and guards.
     pub fn describe_classes(&self, graph: &Graph<'a>, report: &mut Report) -> (Vec<vatline_bundle::Class>, ValueType) {
-        let query_lists = QueryLists::collect(graph, self, report);
+        self.classes.iter().for_each(|class| QUERIES.check_class(graph, class, report));
         let mut guards = GuardBuilder::new(graph, self, report);
         let mut classes = Vec::new();
         for class in &self.classes {
             guards.enter_class(class);
             let methods = class.find_callable_methods().into_iter();
             let methods = methods.map(|(name, (owner, function))| {
-                let query_refusal = query_lists.find_refusal(class, &name);
+                let query_refusal = queries::find_refusal(class, &name);
                 Method { query_refusal, ..guards.describe_method(name, owner, function) }
             });
             classes.push(vatline_bundle::Class {

@@ -21,6 +21,7 @@ mod graph;
 mod guards;
 mod libraries;
 mod lost_updates;
+mod method_lists;
 mod migrations;
 mod module_state;
 mod name_uses;
@@ -29,7 +30,6 @@ mod queries;
 mod shapes;
 mod sources;
 mod syntax;
-mod this_writes;
 
 use std::path::{Path, PathBuf};
 
@@ -118,7 +118,9 @@ fn compile_application(
     report.into_result()?;
     *warnings = failure_handlers::find_ineffective_handlers(&graph, &classes);
     let mut report = Report::default();
-    let schema = Schema { parameter_enum_names, ..shapes::describe_schema(&graph, &class_table, &mut report) };
+    let lacks_query_list = queries::lacks_list(&graph, &class_table);
+    let schema =
+        Schema { parameter_enum_names, lacks_query_list, ..shapes::describe_schema(&graph, &class_table, &mut report) };
     report.into_result()?;
     let modules = emit::emit_modules(&graph, Some(&class_table), has_library_state)?;
     Ok(Bundle {

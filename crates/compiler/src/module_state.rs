@@ -55,10 +55,9 @@ const PURE_METHODS: &[(&str, bool)] = &[
     ("toUpperCase", true),
     ("trim", true),
 ];
-pub(crate) const MUTATING_ARRAY_METHODS: &[&str] =
+const MUTATING_ARRAY_METHODS: &[&str] =
     &["copyWithin", "fill", "pop", "push", "reverse", "shift", "sort", "splice", "unshift"];
-pub(crate) const MUTATING_OBJECT_FUNCTIONS: &[&str] =
-    &["assign", "defineProperties", "defineProperty", "setPrototypeOf"];
+const MUTATING_OBJECT_FUNCTIONS: &[&str] = &["assign", "defineProperties", "defineProperty", "setPrototypeOf"];
 /// Globals of Node.js and browsers that the sandbox lacks.
 const UNAVAILABLE_GLOBALS: &[&str] =
     &["Buffer", "eval", "fetch", "process", "require", "setImmediate", "setInterval", "setTimeout"];

@@ -498,55 +498,55 @@ fn query_list_has_only_literal_names_of_public_methods() {
 }
 
 #[test]
-fn application_without_query_lists_refuses_methods_that_write_to_this() {
-    let is_refused = |body: &str| {
-        let source = format!(
-            "{HEADER}
-             class Base extends Persistent {{
-               count = 0; state: any; peer?: Ref<Root> | null;
-               constructor(readonly owner?: Ref<Root>) {{ super(); this.count++; }}
-               reset() {{ this.count = 0; }} runHook() {{ this.hook(); }} hook() {{}} #step() {{}} runStep() {{ this.#step(); }}
-             }}
-             export default class Root extends Base {{
-               #secret = 0; counter = new Counter();
-               reset() {{}} hook() {{ this.count++; }} #step() {{ this.count++; }} get next() {{ return ++this.count; }} add() {{}}
-               async run(key: string) {{ {body} }}
-             }}"
-        );
-        let bundle = compile_sources(&[("app.ts", &source)]).unwrap_or_else(|error| panic!("{error}"));
-        assert_eq!(Bundle::decode(&bundle.encode()).unwrap(), bundle);
-        bundle.get_class(bundle.root_class).unwrap().get_method("run").unwrap().query_refusal.is_some()
+fn application_without_query_lists_allows_only_the_queries_of_built_in_classes() {
+    let bundle =
+        compile_root("import { Index } from 'vatline/indexes';", "index?: Ref<Index>; read() { return Index.name; }")
+            .unwrap();
+    let methods = bundle.classes.iter().flat_map(|class| &class.methods);
+    let queries = methods.filter(|method| method.query_refusal.is_none()).map(|method| &method.name);
+    assert_eq!(Vec::from_iter(queries), ["getEntryCount", "listPage"]);
+    assert!(Bundle::decode(&bundle.encode()).unwrap().schema.lacks_query_list);
+    assert!(!compile_root("", "static queries = [];").unwrap().schema.lacks_query_list);
+}
+
+#[test]
+fn class_in_javascript_exposes_only_the_methods_that_it_lists() {
+    let compile_wallet = |members: &str| {
+        let wallet = format!("import {{ Base }} from './base.ts'; export class Wallet extends Base {{ {members} }}");
+        compile_sources(&[
+            ("app.ts", "import { Wallet } from './wallet.js'; export default class Root extends Wallet { reset() {} }"),
+            ("wallet.js", &wallet),
+            (
+                "base.ts",
+                &format!("{HEADER} export class Base extends Persistent {{ read() {{}} protected log() {{}} }}"),
+            ),
+        ])
     };
-    for body in [
-        "this.count++;",
-        "this.#secret ??= 1;",
-        "(this as any).state[key].count! += 1;",
-        "[this.count] = [1];",
-        "({ count: this.count } = { count: 1 });",
-        "for (this.count of [1]);",
-        "delete this.state?.[key];",
-        "this.counter.add(1);",
-        "this.state?.log.push(key);",
-        "Object.assign(this, { count: 1 });",
-        "[1].forEach(() => this.count--);",
-        "this.#step();",
-        "this.runHook();",
-        "super.reset();",
-        "return this.next;",
-    ] {
-        assert!(is_refused(body), "body={body}");
-    }
-    for body in [
-        "let { count } = this; count++; return this.counter.get();",
-        "const copy = {}; copy[this.count] = 1; return Object.assign(copy, this.state);",
-        "return [...this.state].sort().concat(this.state.slice().reverse());",
-        "this.reset(); this.runStep(); this.add(); super.hook();",
-        "return key && this.run(key.slice(1)) + this.constructor.name;",
-        "await this.peer?.add(); await this.owner!.add();",
-        "return { count: 0, increment() { this.count++; } }.increment();",
-    ] {
-        assert!(!is_refused(body), "body={body}");
-    }
+    let list_methods = |members: &str, class_name| {
+        let bundle = compile_wallet(members).unwrap_or_else(|error| panic!("{error}"));
+        let methods = &bundle.get_class(compute_class_id(class_name)).unwrap().methods;
+        Vec::from_iter(methods.iter().map(|method| method.name.clone()))
+    };
+    let members = "read() {} log() {} deposit() {} setBalance() {} _round() {} get balance() { return 0; }";
+    let error = compile_wallet(members).expect_err("Wallet.setBalance would be callable").to_string();
+    assert!(error.contains("class Wallet is JavaScript, so its private methods are unknown"), "{error}");
+    let offered_list = r#"static publicMethods = ["deposit", "log", "setBalance"];"#;
+    assert!(error.contains(offered_list), "{error}");
+    assert_eq!(list_methods(&format!("{offered_list} {members}"), "Wallet"), ["deposit", "log", "read", "setBalance"]);
+
+    let listed = format!("static publicMethods = ['deposit']; {members}");
+    assert_eq!(list_methods(&listed, "Wallet"), ["deposit", "read"]);
+    assert_eq!(list_methods(&listed, "Root"), ["deposit", "read", "reset"]);
+    assert_eq!(list_methods("read() {} _round() {} #check() {}", "Wallet"), ["read"]);
+    let error = compile_wallet(&format!("static queries = ['setBalance']; {listed}")).unwrap_err().to_string();
+    assert!(error.contains("Wallet implements no public method"), "{error}");
+}
+
+#[test]
+fn list_of_public_methods_has_the_same_effect_in_typescript() {
+    let bundle = compile_root("", "static publicMethods = ['add']; add() {} reset() {}").unwrap();
+    assert!(bundle.get_class(bundle.root_class).unwrap().get_method("reset").is_none());
+    check_refusal("", "static publicMethods = ['reset']; private reset() {}", 3, "no public method");
 }
 
 #[test]
@@ -588,8 +588,9 @@ fn compiled_persistent_class_is_refused_and_its_source_is_accepted() {
     let bundle = compile_with_fields(r#""exports": "./source.ts""#).unwrap();
     assert_eq!(describe_parameters(&bundle, "add"), "number");
     assert!(bundle.get_class(bundle.root_class).unwrap().get_method("reset").is_none());
-    // JavaScript without types declares nothing that the engine would omit.
-    compile_with_fields(r#""exports": "./main.js""#).unwrap();
+    let error =
+        compile_with_fields(r#""exports": "./main.js""#).expect_err("Account.reset would be callable").to_string();
+    assert!(error.contains("class Account is JavaScript, so its private methods are unknown"), "{error}");
 }
 
 #[test]
@@ -599,7 +600,7 @@ fn compiled_entry_module_is_refused() {
         format!("import {{ Persistent }} from 'vatline'; export default class Root extends Persistent {{ {members} }}")
     };
     let entry_path = directory.path().join("app.js");
-    fs::write(&entry_path, format_class("reset() {}")).unwrap();
+    fs::write(&entry_path, format_class("static publicMethods = ['reset']; reset() {}")).unwrap();
     compile_file(&entry_path).unwrap();
     fs::write(directory.path().join("app.d.ts"), format_class("private reset;")).unwrap();
     let error = compile_file(&entry_path).expect_err("Root.reset would be callable").to_string();

@@ -9,9 +9,15 @@ export abstract class Persistent {
 
   /**
    * The public methods that clients may run as queries, as an array of string literals. It adds to the lists of the base
-   * classes. Once any class of the application has a list, a query of an unlisted method of any class is refused.
+   * classes. A query or a watch of an unlisted method is refused.
    */
   static queries?: readonly string[];
+
+  /**
+   * The methods that this class makes callable through a reference, as an array of string literals. A class in JavaScript
+   * needs it, because that has no `private`. Inherited public methods stay callable, and so do their overrides.
+   */
+  static publicMethods?: readonly string[];
 
   /** Exists only in the type. It keeps an object from being passed where a reference is expected. */
   readonly [objectType]: "object";

@@ -10,6 +10,7 @@ mod fields;
 mod legacy_objects;
 mod migrate_methods;
 mod name_history;
+mod queries;
 mod recovery;
 mod reverts;
 mod steps;
@@ -129,7 +130,10 @@ impl DeployPlan {
             DeployMode::Hotfix => active_schema.source_enumerations.clone(),
             DeployMode::Ordinary | DeployMode::Revert => active_schema.enumerations.clone(),
         };
-        let Planner { refusals, unreadable_generations, .. } = planner;
+        let Planner { mut refusals, unreadable_generations, .. } = planner;
+        if let Some((active, candidate)) = active.as_ref().zip(candidate.as_ref()) {
+            refusals.extend(queries::describe_withdrawn_queries(active, candidate));
+        }
         if !refusals.is_empty() {
             return Err(PlanError::Refused(refusals));
         }

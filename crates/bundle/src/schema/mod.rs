@@ -37,6 +37,9 @@ pub struct Schema {
     /// The [`ValueType::enum_names`] of [`crate::Bundle::guards`].
     pub parameter_enum_names: EnumNames,
     pub precision: Precision,
+    /// Whether only built-in classes have a `static queries`. Releases up to 0.4.0 did not record it.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub lacks_query_list: bool,
     /// By the name of the class. This field and the following ones are empty in the compiler's output.
     pub generations: BTreeMap<String, ClassGenerations>,
     /// The `enumerations` with which the objects of the source generations were written.

@@ -9,12 +9,12 @@ use std::{
     time::{Duration, UNIX_EPOCH},
 };
 
-use anyhow::{Context, anyhow, ensure};
+use anyhow::{Context, anyhow, bail, ensure};
 use serde_json::json;
 use vatline_client::{Client, Deployer, Error, Token, format_token};
 use vatline_compiler::Bundle;
 use vatline_model::{
-    DeployNumber, Engine, Lane,
+    ClusterVersion, DeployNumber, Engine, Lane, NodeId, SupportedVersions,
     admin::{
         deploy::{CheckReply, DeployMode, DeployOptions, DryRunSummary},
         directory::{Application, ClusterStatus, DeployReply, DirectoryRequest, MAX_BUNDLE_BYTES},
@@ -76,7 +76,8 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     let options = arguments.build_options();
     let Arguments { entry_path, is_check, is_hotfix, is_token_printed, conversions, cluster, .. } = arguments;
     let client = cluster.create_operator_client()?.with_timeout(DEPLOY_TIMEOUT);
-    let mut application = build_application(&compile_with_warnings(&entry_path).result?)?;
+    let bundle = compile_with_warnings(&entry_path).result?;
+    let mut application = build_application(&bundle)?;
     for conversion in &conversions {
         let (generation, earlier_path) = (conversion.split_once('='))
             .with_context(|| format!("--convert {conversion} must have the form GENERATION=EARLIER.ts"))?;
@@ -84,6 +85,13 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
         application = vatline_bundle::request_conversion(application, generation, &earlier)?;
     }
     engine_memory::check_engine_memory(&client, &application).await?;
+    if bundle.schema.lacks_query_list {
+        let ClusterStatus { deploy, nodes, .. } = ask_directory(&client, DirectoryRequest::GetStatus).await?;
+        check_query_comparison(
+            deploy,
+            nodes.iter().filter_map(|node| Some((node.member.id, node.supported_versions?))),
+        )?;
+    }
     if is_check {
         let result = Deployer::new(&client, options, &create_progress_display()).check_deploy(application).await;
         return print_check(result.map_err(explain_error)?, cluster.is_json);
@@ -108,6 +116,21 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     }
     eprintln!("Deployed version {}. The root's token follows; commands also accept `root` for it.", reply.version);
     print_line(root)
+}
+
+/// Refuses an application without a query list if a node of release 0.4.0 can plan its deploy. That node compares no queries.
+fn check_query_comparison(
+    active_deploy: DeployNumber,
+    nodes: impl IntoIterator<Item = (NodeId, SupportedVersions)>,
+) -> anyhow::Result<()> {
+    match nodes.into_iter().find(|(_, versions)| versions.newest < ClusterVersion::SECOND) {
+        Some((node, _)) if active_deploy != DeployNumber(0) => bail!(
+            "the application has no `static queries`, so this deploy would withdraw every query, and node {node} runs release \
+             0.4.0, which cannot list them; in each class, list the methods that clients query or watch, as in \
+             `static queries = [\"getBalance\"];`, or add `static queries = [];` to one class if there are none"
+        ),
+        _ => Ok(()),
+    }
 }
 
 fn print_check(CheckReply { version, dry_run }: CheckReply, is_json: bool) -> anyhow::Result<()> {
@@ -243,6 +266,16 @@ mod tests {
     fn issue_token(secret_byte: u8) -> Token {
         let root = Reference { timeline: TimelineId(1), object: ObjectId([1; 12]), class: ClassId(1), facet: None };
         ClusterKey::new([secret_byte; 32]).issue_token(root)
+    }
+
+    #[test]
+    fn a_node_of_release_0_4_0_allows_only_a_first_deploy_without_a_query_list() {
+        let earlier = SupportedVersions { oldest: ClusterVersion::FIRST, newest: ClusterVersion::FIRST };
+        let nodes = [(NodeId(1), SupportedVersions::THIS_RELEASE), (NodeId(2), earlier)];
+        check_query_comparison(DeployNumber(0), nodes).unwrap();
+        check_query_comparison(DeployNumber(1), [nodes[0]]).unwrap();
+        let error = check_query_comparison(DeployNumber(1), nodes).unwrap_err();
+        assert!(error.to_string().contains("node 2 runs release 0.4.0"), "{error}");
     }
 
     #[test]

@@ -19,9 +19,10 @@ fn write_source(cluster: &TestCluster, name: &str, source: &str) -> String {
 fn write_items(cluster: &TestCluster, name: &str, members: &str) -> String {
     let source = format!(
         "import {{ Persistent, create, type Ref }} from 'vatline';
-         export class Tag extends Persistent {{ read() {{ return 'tag'; }} }}
-         export class Item extends Persistent {{ {members} read() {{ return {{ ...this }}; }} }}
+         export class Tag extends Persistent {{ static queries = ['read']; read() {{ return 'tag'; }} }}
+         export class Item extends Persistent {{ static queries = ['read']; {members} read() {{ return {{ ...this }}; }} }}
          export default class Root extends Persistent {{
+           static queries = ['read'];
            items: Ref<Item>[] = [];
            async fill(count: number) {{
              while (count--) this.items.push(await create(Item, [], {{ newVat: count % 25 === 0 }}));
@@ -116,6 +117,21 @@ fn objects_of_the_first_release_finish_their_migrations_exactly_once() {
         assert_eq!(read_object(&cluster, "call", &object), json!([["Base 1", "Root 1", "Base 2"], 5]));
     }
     assert_eq!(read_object(&cluster, "call", &current), json!([["Base 2"], 5]));
+}
+
+#[test]
+fn a_deploy_without_a_query_list_keeps_the_stored_code_and_offers_a_list() {
+    let (cluster, [root, ..]) = restore_fixture("upgrades");
+    cluster.run(&["migration", "resume", "--yes"]);
+    let list = r#"static queries = ["read"];"#;
+    let path = write_source(&cluster, "app.ts", &RELEASED_SOURCE.replace(list, ""));
+    cluster.assert_failure(&["deploy", &path], r#"Root in app.ts: static queries = ["make", "read"];"#);
+    let state = read_object(&cluster, "query", &root);
+    cluster.assert_failure(&["query", &root, "make"], "read_only");
+
+    cluster.run(&["deploy", &write_source(&cluster, "app.ts", RELEASED_SOURCE)]);
+    assert_eq!(read_object(&cluster, "query", &root), state);
+    cluster.assert_failure(&["query", &root, "make"], r#"list it in Root with `static queries = ["make"]`"#);
 }
 
 #[test]

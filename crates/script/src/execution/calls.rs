@@ -130,7 +130,8 @@ impl<'a> Runner<'a> {
             QueryRefusal::WritesToThis => (ErrorCode::ReadOnly, "writes to `this`"),
         };
         let message = format!(
-            "a query cannot run {0}.{1}, which {cause}: make a call, or list it in `static queries` of {0} if it only reads",
+            "a query cannot run {0}.{1}, which {cause}: make a call, or, if it only reads, list it in {0} with \
+             `static queries = [{1:?}]` and deploy",
             class.name, method.signature.name
         );
         Err(self.fail_unless_outdated(code, message))

@@ -16,7 +16,9 @@ pub struct Cluster {
 
 /// Returns the source of the class `Item`.
 pub fn format_item(members: &str) -> String {
-    format!("export class Item extends Persistent {{ {members}\n read() {{ return {{ ...this }}; }} }}")
+    format!(
+        "export class Item extends Persistent {{ {members}\n static queries = ['read']; read() {{ return {{ ...this }}; }} }}"
+    )
 }
 
 pub fn format_version(version: u32, members: &str, steps: &str) -> String {

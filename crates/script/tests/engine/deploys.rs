@@ -101,7 +101,7 @@ fn a_migration_returns_with_a_higher_version_after_it_was_converted_back() {
 
 fn format_hierarchy(base_members: &str, item_members: &str) -> String {
     format!(
-        "class Base extends Persistent {{ steps: string[] = []; read() {{ return this.steps; }} {base_members} }}
+        "class Base extends Persistent {{ steps: string[] = []; static queries = ['read']; read() {{ return this.steps; }} {base_members} }}
          class Item extends Base {{ {item_members} }}"
     )
 }

@@ -178,8 +178,14 @@ fn store_earlier_item(bundle: &'static [u8]) -> (Harness, Reference) {
 }
 
 fn plan_first_deploy(harness: &Harness, source: &str) -> Result<DeployPlan, String> {
-    let candidate = describe_bundle(&vatline_compiler::compile_sources(&[("app.ts", source)]).unwrap());
-    harness.plan_deploy(&candidate, DeployMode::Ordinary, &["Action".into(), "Use".into()])
+    harness.plan_deploy(&compile_earlier_source(source), DeployMode::Ordinary, &["Action".into(), "Use".into()])
+}
+
+/// Adds the `static queries` without which `source` cannot replace the bundle that an earlier release compiled from it.
+fn compile_earlier_source(source: &str) -> Application {
+    let source =
+        source.replace("class Root extends Persistent {", "class Root extends Persistent { static queries = [];");
+    describe_bundle(&vatline_compiler::compile_sources(&[("app.ts", &source)]).unwrap())
 }
 
 #[test]

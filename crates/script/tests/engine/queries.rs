@@ -5,8 +5,8 @@ use vatline_value::Value;
 
 use crate::harness::*;
 
-const LOGIN_MEMBERS: &str = "attemptCount = 0;
-    logIn(pin: number) { console.log('ran'); if (++this.attemptCount > 3 || pin !== 42) return false; this.attemptCount = 0; return true; }";
+const LOGIN_MEMBERS: &str = "attempts = { count: 0 };
+    logIn(pin: number) { const { attempts } = this; if (pin !== 42) attempts.count++; return pin === 42 && attempts.count < 3; }";
 
 fn query_on(harness: &mut Harness, target: Reference, method: &str, arguments: &[Value]) -> Result<Value, Failure> {
     decode_execution(harness.execute(InvocationKind::Query, target, method, arguments))
@@ -14,13 +14,13 @@ fn query_on(harness: &mut Harness, target: Reference, method: &str, arguments: &
 
 #[test]
 fn query_of_a_login_has_one_answer_for_every_pin() {
-    for (list, code) in [("", ErrorCode::ReadOnly), ("static queries = [];", ErrorCode::MethodNotAllowed)] {
+    for list in ["", "static queries = [];"] {
         let mut harness =
             Harness::new(&format!("export default class Root extends Persistent {{ {list} {LOGIN_MEMBERS} }}"));
         let root = harness.root;
         let [wrong, correct] = ["41", "42"].map(|pin| query_on(&mut harness, root, "logIn", &[parse_json(pin)]));
         assert_eq!(wrong, correct);
-        expect_failure(correct, code, "static queries");
+        expect_failure(correct, ErrorCode::MethodNotAllowed, r#"list it in Root with `static queries = ["logIn"]`"#);
         expect_json(harness.call("logIn", &[parse_json("42")]), "true");
     }
 }

@@ -39,6 +39,11 @@ pub fn format_module(source: &str) -> String {
     }
 }
 
+/// Adds the `static queries` without which `source` cannot replace the bundle that an earlier release compiled from it.
+pub fn add_query_list(source: &str) -> String {
+    source.replace("class Root extends Persistent {", "class Root extends Persistent { static queries = [];")
+}
+
 fn compile_source(source: &str) -> Application {
     compile_files(&[("app.ts", &format_module(source))])
 }

@@ -13,7 +13,8 @@ const UNRECORDED_NAMES: [&[&str]; 3] =
     [&["Limit", "Seat", "State", "[fee, price]"], &["Limit", "Seat", "[fee, price]"], &["Limit", "Seat"]];
 
 fn read_source() -> String {
-    Vec::from_iter(include_str!("releases/app.ts").lines().filter(|line| !line.ends_with("// first"))).join("\n")
+    let lines = include_str!("releases/app.ts").lines().filter(|line| !line.ends_with("// first"));
+    add_query_list(&Vec::from_iter(lines).join("\n"))
 }
 
 fn load_release(bundle: &'static [u8]) -> Deploy {
@@ -83,7 +84,7 @@ fn the_first_deploy_cannot_exchange_names_without_a_confirmation() {
 
 #[test]
 fn a_source_whose_types_were_recorded_in_part_can_be_deployed_again() {
-    let source = include_str!("../earlier_formats/app.ts");
+    let source = &add_query_list(include_str!("../earlier_formats/app.ts"));
     for bundle in
         [&include_bytes!("../earlier_formats/format-1.bin")[..], include_bytes!("../earlier_formats/format-2.bin")]
     {

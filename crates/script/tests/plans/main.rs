@@ -5,5 +5,6 @@ mod fields;
 mod harness;
 mod legacy;
 mod modes;
+mod queries;
 mod steps;
 mod versions;

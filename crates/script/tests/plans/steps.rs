@@ -145,7 +145,7 @@ fn a_base_class_without_a_version_runs_its_new_statement_through_a_subclass() {
 fn the_statements_in_a_bundle_of_release_0_4_are_compared() {
     let active = Deploy::from_application(load_application(include_bytes!("releases/steps-0.4.0.bin")[..].into()), 1);
     // The command has added the classes of jobs.
-    let source = concat!(include_str!("releases/steps.ts"), "// startJob");
+    let source = &add_query_list(concat!(include_str!("releases/steps.ts"), "// startJob"));
     active.deploy_source(source, &[]);
     active.expect_refusal(&source.replace("fromVersion < 4", "fromVersion < 5"), &[], "has a new statement");
 }

@@ -25,7 +25,7 @@ fn the_first_deploy_over_format_1_needs_a_confirmation_for_an_undeclared_propert
         let migration = "static version = 2; migrate() { delete this.state.note; delete this.rebate; } read() {";
         harness.perform_dry_run(&plan_first_deploy(&harness, &source.replace("read() {", migration)).unwrap()).unwrap();
 
-        let candidate = describe_bundle(&vatline_compiler::compile_sources(&[("app.ts", &source)]).unwrap());
+        let candidate = compile_earlier_source(&source);
         let plan = harness.plan_deploy(&candidate, DeployMode::Ordinary, &["Action", "Use", path].map(String::from));
         harness.perform_dry_run(&plan.unwrap()).unwrap();
     }

@@ -4,7 +4,7 @@ use vatline_bundle::{DeployMode, DeployPlan, request_conversion};
 use vatline_model::{DeployNumber, Reference, admin::directory::Application};
 
 use super::install_stored_bundle;
-use crate::{backfills::describe_bundle, harness::*};
+use crate::harness::*;
 
 const SOURCE: &str = include_str!("../../earlier_formats/account.ts.in");
 const FIRST_RELEASE: [&[u8]; 3] = [
@@ -24,7 +24,7 @@ fn compile_deploy(name: &str, edits: &[(&str, &str)]) -> Application {
         |line: &&str| line.split_once(" // ").is_none_or(|(_, names)| names.split(' ').any(|other| other == name));
     let source = Vec::from_iter(SOURCE.lines().filter(has_line)).join("\n");
     let source = edits.iter().fold(source, |source, (old, new)| source.replace(old, new));
-    describe_bundle(&vatline_compiler::compile_sources(&[("app.ts", &source)]).unwrap())
+    super::compile_earlier_source(&source)
 }
 
 /// Returns an account that was called after the second of `bundles`, and one that has redeemed its credit before it.

@@ -1,7 +1,5 @@
 //! What a bundle records about earlier deploys, and deploys over one that has recorded less.
 
-use std::path::Path;
-
 use vatline_bundle::compute_class_id;
 use vatline_model::DeployNumber;
 
@@ -9,12 +7,12 @@ use crate::harness::*;
 
 #[test]
 fn the_unchanged_source_deploys_over_the_bundle_of_release_0_4_0_and_is_then_compared() {
-    let path = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/plans/releases/unrecorded.ts");
-    let candidate = load_application(vatline_compiler::compile_file_with_details(&path).result.unwrap().encode());
+    // The command has added the classes of jobs.
+    let source = add_query_list(concat!(include_str!("../releases/unrecorded.ts"), "// startJob"));
+    let candidate = compile_files(&[("unrecorded.ts", &source)]);
     let stored = Deploy::from_application(load_application(include_bytes!("../releases/0.4.0.bin")[..].into()), 1);
     let plan = stored.plan_request(&candidate, &[], vatline_bundle::DeployPlan::new).unwrap();
     assert!(plan.backfills.is_empty() && plan.unreadable_generations.is_empty());
-    let source = include_str!("../releases/unrecorded.ts");
     let active = Deploy::from_application(plan.application, 2);
     // The command of that release can deploy in between.
     let plan = active.plan_request(&stored.application, &[], vatline_bundle::DeployPlan::new).unwrap();
