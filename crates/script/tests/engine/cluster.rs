@@ -14,11 +14,11 @@ pub struct Cluster {
     pub accepted_changes: Vec<String>,
 }
 
-/// Returns the source of the class `Item`.
+/// Returns the source of the class `Item`. Unless `members` has a list, its queries are `read`, and `probe` if it has that.
 pub fn format_item(members: &str) -> String {
-    format!(
-        "export class Item extends Persistent {{ {members}\n static queries = ['read']; read() {{ return {{ ...this }}; }} }}"
-    )
+    let names = if members.contains("probe(") { "'read', 'probe'" } else { "'read'" };
+    let list = if members.contains("static queries") { String::new() } else { format!("static queries = [{names}];") };
+    format!("export class Item extends Persistent {{ {members}\n {list} read() {{ return {{ ...this }}; }} }}")
 }
 
 pub fn format_version(version: u32, members: &str, steps: &str) -> String {
