@@ -117,14 +117,12 @@ impl Answerer {
                             Some(describe_node(context, replicator, hosting, get_transaction_report(), self.record));
                     }
                     let status = Box::new(status.clone().expect("the first question set it"));
-                    match replicator.list_diverged_timelines() {
-                        timelines
-                            if timelines.is_empty()
-                                || context.map.cluster_version() < vatline_model::ClusterVersion::SECOND =>
-                        {
-                            Answer::Status(status)
-                        }
-                        timelines => Answer::DivergedStatus(status, timelines),
+                    let (diverged, isolated) =
+                        (replicator.list_diverged_timelines(), replicator.list_isolated_timelines());
+                    if (diverged.is_empty() && isolated.is_empty()) || !replicator.decodes_second_version(sender) {
+                        Answer::Status(status)
+                    } else {
+                        Answer::DivergedStatus { status, diverged, isolated }
                     }
                 }
                 Question::Leader(timeline) => Answer::Leader {

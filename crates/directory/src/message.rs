@@ -298,8 +298,13 @@ pub enum Answer {
         /// `None` if the sender needs [`Question::StartDryRun`].
         report: Option<Box<DryRunReport>>,
     },
-    /// Replaces `Status` if the sender has diverged replicas, which only cluster version 2 detects. The set has their timelines.
-    DivergedStatus(Box<StatusAnswer>, TimelineSet),
+    /// Replaces `Status` unless both sets are empty, or the recipient may run release 0.4.0.
+    DivergedStatus {
+        status: Box<StatusAnswer>,
+        diverged: TimelineSet,
+        /// See [`vatline_replication::Replicator::list_isolated_timelines`].
+        isolated: TimelineSet,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

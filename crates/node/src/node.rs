@@ -68,6 +68,7 @@ impl Node {
             node: node_id,
             seed: u64::from_le_bytes(derive_seed(&seed, "replication")),
             disk_condition: storage.condition,
+            newest_version: settings.directory.supported_versions.newest,
             ..settings.replication
         };
         let mut replicator = Replicator::open(now, replication_config, storage.store, &storage.log)?;

@@ -2,7 +2,7 @@
 //!
 //! Only replicas that agree can therefore form a majority. One that has no such majority is **diverged**: it takes part in
 //! nothing, and keeps its data until the timeline is moved off its node. `replicator/digest_checks.rs` finds the conflicts,
-//! and so does the recipient of a snapshot, at any cluster version.
+//! and so do `replica/later_members.rs` and the recipient of a snapshot.
 
 use std::collections::BTreeMap;
 

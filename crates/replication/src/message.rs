@@ -19,10 +19,12 @@ use crate::{
     degradation::HealthReport,
     entry_log::AppliedState,
     identity::{Boot, Witness},
-    replica::idle_index::IdleState,
+    replica::{LogReport, idle_index::IdleState},
 };
 
 const MAX_BUNDLE_CAPACITY: usize = 32 << 10;
+/// A process that decodes the messages of cluster version 2 counts its heartbeats from here. Release 0.4.0 counts from 0.
+pub(crate) const SECOND_VERSION_HEARTBEAT_BASE: u64 = 1 << 48;
 
 /// An opaque message. It may be lost, duplicated, reordered or arbitrarily late.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -76,14 +78,14 @@ pub(crate) enum NodeMessage {
     /// The time that two clocks have confirmed to the sender, whose own differs from the recipient's. It precedes a
     /// heartbeat, from cluster version 2 on.
     ConfirmedTime(ClockSample),
-    /// From cluster version 2 on, like all later variants.
+    /// Only if [`crate::context::Context::decodes_second_version`], like its reply.
     DigestProbe(DigestProbe),
     DigestReply {
         probe: ProbeId,
         /// The probe must be repeated from this timeline on.
         first_unchecked: Option<TimelineId>,
     },
-    /// The time since the sender's last upload to the archive. It follows a heartbeat.
+    /// The time since the sender's last upload to the archive. It follows a heartbeat, from cluster version 2 on.
     UploadAge(Duration),
     /// Only between the shards of one process, at any cluster version.
     ShardCheck(ShardCheck),
@@ -309,8 +311,19 @@ pub(crate) enum ReplicaMessage<'a> {
         last: LogPosition,
         idle_state: IdleState,
     },
-    /// The sender ignores the recipient; see [`crate::conflicts`]. From cluster version 2 on.
+    /// The sender ignores the recipient; see [`crate::conflicts`]. Like all later variants, it is sent only if
+    /// [`crate::context::Context::decodes_second_version`].
     Conflict,
+    /// See `replica/later_members.rs`.
+    ReportRequest {
+        nonce: u64,
+        summary: CommitSummary,
+    },
+    ReportReply {
+        nonce: u64,
+        /// `None` unless the addressed replica exists and has rows.
+        report: Option<LogReport>,
+    },
 }
 
 impl<'a> ReplicaMessage<'a> {
@@ -400,7 +413,7 @@ pub(crate) struct Heartbeat {
     pub history: HistoryId,
     /// The rollbacks that lead to `history`, until the sender has completed the handshake.
     pub rollbacks: Option<Vec<Rollback>>,
-    /// Orders the heartbeats of one boot.
+    /// Orders the heartbeats of one boot. See also [`SECOND_VERSION_HEARTBEAT_BASE`].
     pub number: u64,
     /// A random value that a new boot of the recipient must echo, which a late heartbeat of a past boot cannot.
     pub challenge: u64,

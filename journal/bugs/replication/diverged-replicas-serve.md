@@ -16,7 +16,7 @@ With all nodes stopped for the upgrade, 0 of 1,247 such calls were lost, `status
 That run also had replicas whose peers no longer retained the entries to compare. The membership version exposed them.
 Another run lost 338 calls, because the other history had added a node again, and a snapshot for that later replica was not compared. It now is, and a replica ignores a removal from an earlier term than its last applied entry.
 
-A later run lost 141 of 2,166 such calls. It did not record whether 0.4.0 had overwritten them before it stopped.
+A later run lost 141 of 2,166 such calls. [Its cause and fix](later-member-overwrites-commits.md) have their own entry.
 
 **Rejected.**
 - A digest in each append or vote costs every commit, and the follower has rarely applied the leader's index.
@@ -25,9 +25,9 @@ A later run lost 141 of 2,166 such calls. It did not record whether 0.4.0 had ov
 
 **Cost.** About 30 bytes for each common timeline at each start or return of a peer, in the packets of heartbeats. Each message between replicas tests whether a map is empty.
 
-**Limits.** Apart from snapshots, detection waits for `upgrade finalize`, and the replica serves until its page has been compared. A node of 0.4.0 accepts any snapshot, so in a rolling upgrade the other history can become the majority.
+**Limits.** Without an accepted rollback, the comparison waits for `upgrade finalize`. A replica of the same membership serves until its page has been compared. A node of 0.4.0 accepts any snapshot, so in a rolling upgrade the other history can become the majority.
 A removal that the other history has made in the same or a later term is still obeyed.
-Two summaries at different indexes can be compared only by their order, unless the longer log retains the entries. A replica that only one of its own voters can refute is excluded, but `status` lists its timeline only as under-replicated.
+Two summaries at different indexes can be compared only by their order, unless the longer log retains the entries.
 
 **Tests.** `conflicts` in the replication crate forks a deterministic cluster and exchanges a disk, with random log lengths on 80 seeds.
 `no_replica_diverges_after_random_faults_and_acceptances_at_cluster_version_2` and the simulator's check of full replication fail if a healthy replica is flagged.

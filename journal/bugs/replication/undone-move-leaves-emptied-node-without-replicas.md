@@ -17,6 +17,6 @@ The script also needs the [fix of the conflicts](diverged-replica-removes-health
 
 **Limit.** If the undone move added a node that has kept its disk, the timeline stays under-replicated until a move or a drain.
 In 2 of 8 runs of a variant without calls, one timeline stayed under-replicated. In the run that was traced, node 1 disagreed with nodes 2 and 4, so emptying node 4 left no majority that agreed, and the timeline stopped.
-`status` had not named node 1, whose membership counts the drained node 3 as agreeing.
+`status` had not named node 1, whose membership counts the drained node 3 as agreeing. [It now does](later-member-overwrites-commits.md).
 
 **Test.** `emptied_disk_gets_a_vat_whose_move_to_it_was_rolled_back` in the directory crate failed before.

@@ -30,12 +30,14 @@ const MAX_CONTENDED_CELLS: usize = 20;
 /// `seeds` are the nodes that were asked if this node had no map.
 pub fn build_status(map: &ClusterMap, seeds: &[NodeId], answers: Answers) -> ClusterStatus {
     let mut diverged_timelines = BTreeMap::<NodeId, TimelineSet>::new();
+    let mut isolated_timelines = BTreeMap::new();
     let answers: BTreeMap<NodeId, Box<StatusAnswer>> = answers
         .into_iter()
         .filter_map(|(node, answer)| match answer {
             Answer::Status(status) => Some((node, status)),
-            Answer::DivergedStatus(status, timelines) => {
-                *diverged_timelines.entry(node.host()).or_default() |= &timelines;
+            Answer::DivergedStatus { status, diverged, isolated } => {
+                *diverged_timelines.entry(node.host()).or_default() |= &diverged;
+                isolated_timelines.insert(node, isolated);
                 Some((node, status))
             }
             _ => None,
@@ -89,6 +91,12 @@ pub fn build_status(map: &ClusterMap, seeds: &[NodeId], answers: Answers) -> Clu
         }
         if tolerance.is_none() {
             unavailable_timelines.extend(class.iter());
+        } else {
+            // The timeline continues without these replicas, and no cut link explains that.
+            let is_connected = |node| cut_links.iter().all(|link| link.0 != node && link.1 != node);
+            for (node, timelines) in isolated_timelines.iter().filter(|(node, _)| is_connected(**node)) {
+                *diverged_timelines.entry(node.host()).or_default() |= &(timelines & &class);
+            }
         }
         let mut host_answers = assignment.hosts().iter().filter_map(|node| answers.get(node));
         if !is_complete
@@ -213,4 +221,54 @@ fn partition_timelines<'a>(
         classes.into_iter().map(move |class| (assignment, class))
     };
     groups.into_values().flat_map(split_group).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use vatline_model::{SupportedVersions, admin::directory::Member};
+
+    use super::*;
+    use crate::planning::build_founding_map;
+
+    fn build_answer(is_working: bool, suspected_ids: &[u32]) -> Box<StatusAnswer> {
+        Box::new(StatusAnswer {
+            working_timelines: is_working.then_some(TimelineId::DIRECTORY).into_iter().collect(),
+            idle_vats: Default::default(),
+            lagging_timelines: Default::default(),
+            led_timelines: Default::default(),
+            missing_timelines: Default::default(),
+            disk: DiskState::Trusted,
+            withheld_timelines: Vec::new(),
+            suspected_nodes: suspected_ids.iter().copied().map(NodeId).collect(),
+            has_map: true,
+            version: String::new(),
+            supported_versions: SupportedVersions::THIS_RELEASE,
+            degradation: None,
+            deploy: Default::default(),
+            transactions: Default::default(),
+            record: Default::default(),
+        })
+    }
+
+    #[test]
+    fn isolated_replica_is_diverged_if_the_timeline_continues_without_it_and_no_link_is_cut() {
+        let map = build_founding_map(&[1, 2, 3].map(|id| Member {
+            id: NodeId(id),
+            peer_address: String::new(),
+            client_address: String::new(),
+            failure_domain: String::new(),
+        }));
+        for (is_available, suspected_ids, expected_count) in [(true, &[][..], 1), (false, &[], 0), (true, &[2], 0)] {
+            let (status, isolated) =
+                (build_answer(false, suspected_ids), [TimelineId::DIRECTORY].into_iter().collect());
+            let answers = [
+                (NodeId(1), Answer::DivergedStatus { status, diverged: TimelineSet::default(), isolated }),
+                (NodeId(2), Answer::Status(build_answer(true, &[]))),
+                (NodeId(3), Answer::Status(build_answer(is_available, &[]))),
+            ];
+            let status = build_status(&map, &[], answers.into_iter().collect());
+            let counts = Vec::from_iter(status.nodes.iter().map(|node| node.diverged_timelines.len()));
+            assert_eq!(counts, [expected_count, 0, 0], "is_available={is_available} suspected_ids={suspected_ids:?}");
+        }
+    }
 }

@@ -1,7 +1,5 @@
 //! The effect of [`crate::conflicts`] on one replica.
 
-use vatline_model::ClusterVersion;
-
 use super::Replica;
 use crate::{GroupMember, ReplicaId, conflicts::CommitSummary, context::Context, message::ReplicaMessage};
 
@@ -15,6 +13,12 @@ impl Replica {
 
     pub fn is_diverged(&self, context: &Context) -> bool {
         context.conflicts.is_diverged(self.timeline, self.member.id, self.membership())
+    }
+
+    /// See [`crate::Replicator::list_isolated_timelines`].
+    pub fn is_isolated(&self, context: &Context) -> bool {
+        !self.has_quorum(context)
+            && self.other_members().any(|member| member.is_voter && self.excludes(context, member.id))
     }
 
     pub fn has_conflict(&self, context: &Context) -> bool {
@@ -34,9 +38,9 @@ impl Replica {
             || state.is_some_and(|state| CommitSummary::new(&state) != summary)
     }
 
-    /// Tells `peer` that this replica ignores it. Cluster version 1 can only end its leadership, if it `is_leader`.
+    /// Tells `peer` that this replica ignores it. On release 0.4.0 that can only end its leadership, if it `is_leader`.
     pub fn report_conflict(&self, context: &mut Context, peer: ReplicaId, is_leader: bool) {
-        if context.active_version >= ClusterVersion::SECOND {
+        if context.decodes_second_version(peer.node) {
             self.send_message(context, peer, ReplicaMessage::Conflict);
         } else if is_leader {
             self.send_message(context, peer, ReplicaMessage::FenceRejected { term: self.raft.term });

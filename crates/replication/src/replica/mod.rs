@@ -12,6 +12,7 @@ mod election;
 mod exclusion;
 pub(crate) mod idle_index;
 mod idleness;
+mod later_members;
 mod leader;
 mod proposals;
 mod raft_configuration;
@@ -28,6 +29,7 @@ use std::{cell::Cell, mem, sync::Arc, time::Duration};
 pub(crate) use election::{CampaignPriority, compute_rank};
 use election::{DeferredVote, ElectionTimer};
 pub(crate) use idleness::UnloadedReplica;
+pub(crate) use later_members::LogReport;
 pub(crate) use leader::Leader;
 use raft::{Raft, StateRole, eraftpb};
 pub(crate) use raft_configuration::build_conf_state;
@@ -94,6 +96,7 @@ pub(crate) struct Replica {
     election: ElectionTimer,
     deferred_votes: Vec<DeferredVote>,
     survey: Option<Box<survey::Survey>>,
+    later_member_check: Option<Box<later_members::LaterMemberCheck>>,
     /// Since it was loaded, the replica has applied all that a leader had reported as committed in its own term.
     has_reached_leader: bool,
     /// Present exactly while the replica is idle.
@@ -141,6 +144,7 @@ impl Replica {
             election: ElectionTimer::default(),
             deferred_votes: Vec::new(),
             survey: None,
+            later_member_check: None,
             has_reached_leader: false,
             idle_state: None,
             used_until: Duration::ZERO,
@@ -289,12 +293,15 @@ impl Replica {
                 false
             }
             &ReplicaMessage::VoteRequest { is_pre_vote, term, last, commit } => {
-                if is_pre_vote && !self.admit_pre_vote(context, sender, term, last) {
+                let request = ReplicaMessage::VoteRequest { is_pre_vote, term, last, commit };
+                if !self.admit_later_member(context, sender, sender.serial, Some(request.clone()))
+                    || (is_pre_vote && !self.admit_pre_vote(context, sender, term, last))
+                {
                     return;
                 }
                 let is_answerable = term < self.raft.term || self.can_support_log(context, last);
                 if is_pre_vote && !is_answerable {
-                    self.defer_pre_vote(sender, ReplicaMessage::VoteRequest { is_pre_vote, term, last, commit });
+                    self.defer_pre_vote(sender, request);
                 }
                 is_answerable
             }
@@ -310,6 +317,12 @@ impl Replica {
             }
             &ReplicaMessage::FenceRejected { term } => return self.step_down_below_term(context, term),
             ReplicaMessage::Acknowledged { .. } | ReplicaMessage::Conflict => false,
+            &ReplicaMessage::ReportRequest { nonce, summary } => {
+                return self.send_log_report(context, sender, nonce, summary);
+            }
+            &ReplicaMessage::ReportReply { nonce, report } => {
+                return self.handle_log_report(context, sender, nonce, report);
+            }
             &ReplicaMessage::Deactivated { term, last, idle_state } => {
                 return self.handle_deactivation(context, sender, (term, last), idle_state);
             }

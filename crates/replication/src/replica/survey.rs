@@ -25,7 +25,18 @@ pub(super) struct Survey {
     deferred_pre_vote: Option<(ReplicaId, ReplicaMessage<'static>)>,
 }
 
+/// Returns true if `member` is available, or will be when its node has checked its disk.
+fn is_running(context: &Context, member: &GroupMember) -> bool {
+    (!context.peers.is_suspected(member.id.node) || context.peers.is_starting(member.id.node))
+        && !context.peers.is_lost(member)
+}
+
 impl Replica {
+    pub(super) fn list_running_voters(&self, context: &Context) -> SmallVec<[ReplicaId; 4]> {
+        let voters = self.other_members().filter(|member| member.is_voter && is_running(context, member));
+        voters.map(|member| member.id).filter(|&id| !self.excludes(context, id)).collect()
+    }
+
     pub fn begin_survey(&mut self) {
         self.survey = Some(Box::default());
     }
@@ -71,12 +82,8 @@ impl Replica {
     ) -> impl Iterator<Item = (&'a GroupMember, Option<LogPosition>)> {
         self.survey.iter().flat_map(move |survey| {
             let matters = move |member: &&GroupMember| {
-                let is_running =
-                    !context.peers.is_suspected(member.id.node) || context.peers.is_starting(member.id.node);
                 let is_required = survey.follows_rollback && context.peers.accepting_nodes.contains(&member.id.node);
-                member.is_voter
-                    && (is_required || (is_running && !context.peers.is_lost(member)))
-                    && !self.excludes(context, member.id)
+                member.is_voter && (is_required || is_running(context, member)) && !self.excludes(context, member.id)
             };
             let get_answer = |id| survey.answers.iter().find(|answer| answer.0 == id).map(|answer| answer.1);
             self.other_members().filter(matters).map(move |member| (member, get_answer(member.id)))

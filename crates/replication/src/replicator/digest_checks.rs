@@ -1,4 +1,5 @@
-//! Finds the [`crate::conflicts`] of this node's replicas, from cluster version 2 on.
+//! Finds the [`crate::conflicts`] of this node's replicas. Before cluster version 2 it runs only after an accepted rollback,
+//! and only with the peers that run this release.
 //!
 //! Whenever a peer starts or becomes reachable again, each of the two sends the other a summary of every timeline that they
 //! share. The replica that has applied more entries decides, so one that finds itself behind sends its own summary again,
@@ -64,6 +65,19 @@ impl Replicator {
         self.iter_conflicting_timelines().filter(is_diverged).collect()
     }
 
+    /// Returns the timelines whose replica on this node conflicts with a voter, and reaches no majority. It can still count on a
+    /// voter that the other history has removed, and so not be diverged by its own knowledge.
+    pub fn list_isolated_timelines(&self) -> TimelineSet {
+        let is_isolated =
+            |timeline: &_| self.replicas.get(timeline).is_some_and(|replica| replica.is_isolated(&self.context));
+        self.iter_conflicting_timelines().filter(is_isolated).collect()
+    }
+
+    /// See [`crate::context::Context::decodes_second_version`].
+    pub fn decodes_second_version(&self, node: NodeId) -> bool {
+        self.context.decodes_second_version(node)
+    }
+
     pub(super) fn iter_conflicting_timelines(&self) -> impl Iterator<Item = TimelineId> {
         self.context.conflicts.0.keys().map(|&(timeline, _)| timeline)
     }
@@ -78,11 +92,15 @@ impl Replicator {
 
     pub(super) fn tick_digest_checks(&mut self) {
         self.review_conflicts();
-        if self.context.active_version < ClusterVersion::SECOND {
+        if self.context.active_version < ClusterVersion::SECOND && self.get_history_id() == HistoryId::default() {
             return;
         }
         let (history, disk_state) = (self.get_history_id(), self.get_disk_state());
-        let healthy_peers = self.context.peers.iter().filter(|(node, _)| self.is_peer_healthy(*node));
+        let healthy_peers = self
+            .context
+            .peers
+            .iter()
+            .filter(|(node, _)| self.is_peer_healthy(*node) && self.context.decodes_second_version(*node));
         let scopes: BTreeMap<_, _> = healthy_peers
             .filter_map(|(node, peer)| Some((node, CheckScope { peer_boot_id: peer.boot?.id, history, disk_state })))
             .collect();
@@ -128,6 +146,9 @@ impl Replicator {
 
     /// Follows each heartbeat.
     pub(super) fn send_digest_messages(&mut self, peer: NodeId) {
+        if !self.context.decodes_second_version(peer) {
+            return;
+        }
         if let Some(reply) = self.digest_checks.replies.remove(&peer) {
             self.context.outbox.send_message_after(self.boot_sequence, peer, reply);
         }

@@ -10,7 +10,7 @@ use vatline_model::{ClusterVersion, NodeId, Now, TimelineId};
 use super::{Replicator, disk_state::ShardChecks, readiness::Consultation};
 use crate::{
     cluster_clock::ClusterClock,
-    message::{Heartbeat, NodeMessage},
+    message::{Heartbeat, NodeMessage, SECOND_VERSION_HEARTBEAT_BASE},
     record::{FORMAT_VERSION, Record},
     replica::{Access, Replica},
 };
@@ -69,12 +69,14 @@ impl Replicator {
         context.peers.get_or_insert(node, &mut context.rng).is_heartbeat_deferred = false;
         let peer = context.peers.get(node).expect("the peer was just inserted");
         self.liveness.heartbeat_count += 1;
+        let base_number =
+            if context.config.newest_version >= ClusterVersion::SECOND { SECOND_VERSION_HEARTBEAT_BASE } else { 0 };
         let heartbeat = Heartbeat {
             boot: self.boot_history.get_current_boot(),
             accepted_incarnations: self.disk.accepted_incarnations().to_vec(),
             history,
             rollbacks: peer.boot.is_none().then(|| self.disk.ancestry.rollbacks.clone()),
-            number: self.liveness.heartbeat_count,
+            number: base_number + self.liveness.heartbeat_count,
             challenge: peer.challenge,
             echo: echo.unwrap_or(peer.echo),
             record_count: context.outbox.durable_record_count,

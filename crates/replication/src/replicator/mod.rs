@@ -244,12 +244,23 @@ impl Replicator {
             (Some(replica), message) if replica.excludes(&self.context, sender_id) => {
                 replica.report_conflict(&mut self.context, sender_id, matches!(message, ReplicaMessage::Append { .. }));
             }
+            (Some(replica), ReplicaMessage::ReportReply { nonce, report: Some(report) })
+                if replica.is_contradicted_by_report(nonce, report) =>
+            {
+                replica.report_conflict(&mut self.context, sender_id, false);
+                self.record_conflict(route.timeline, sender_id);
+            }
             (Some(replica), ReplicaMessage::Acknowledged { term, entry }) if replica.has_lost_entry(term, entry) => {
                 tracing::error!(peer = %sender, timeline = %route.timeline, ?entry, "the disk has lost an acknowledged entry");
                 self.distrust_disk(DiskState::Stale(StaleReason::Peer(sender)));
             }
             (Some(replica), message) => replica.handle_message(&mut self.context, sender_id, message),
             (None, ReplicaMessage::Missing { .. } | ReplicaMessage::Removed(_) | ReplicaMessage::Conflict) => {}
+            (None, ReplicaMessage::ReportReply { .. }) => {}
+            (None, ReplicaMessage::ReportRequest { nonce, .. }) => {
+                let reply = ReplicaMessage::ReportReply { nonce, report: None };
+                self.context.outbox.send_replica_message(LogSequence::default(), sender, route.reverse(), &reply);
+            }
             (None, ReplicaMessage::SurveyRequest { boot_id, rollback_position }) => {
                 self.answer_survey_without_replica(sender, route, boot_id, rollback_position);
             }

@@ -1,7 +1,7 @@
 //! Replicas that disagree on a committed entry, as after an `accept-rollback` of release 0.4.0.
 
 use rand::{Rng, SeedableRng, rngs::SmallRng};
-use vatline_model::Urgency;
+use vatline_model::{ClusterVersion, Urgency};
 
 use crate::{disk_state::*, harness::Disk, random_faults::check_seeds, *};
 
@@ -21,7 +21,16 @@ fn run_steps(cluster: &mut Cluster, timeline: TimelineId, step_count: u64, steps
 /// Returns a cluster in which node 3 is down, and has committed other entries of [`TIMELINE`] than nodes 1 and 2. Its disk is from
 /// a second cluster that was equal until then.
 fn start_forked_cluster(step_count: u64, steps_per_entry: u64, forked_entry_count: u64) -> Cluster {
-    let [mut cluster, mut fork] = [(); 2].map(|()| start_idle_cluster(4, 2, |_| {}));
+    fork_cluster(|| start_idle_cluster(4, 2, |_| {}), step_count, steps_per_entry, forked_entry_count)
+}
+
+fn fork_cluster(
+    start: impl Fn() -> Cluster,
+    step_count: u64,
+    steps_per_entry: u64,
+    forked_entry_count: u64,
+) -> Cluster {
+    let [mut cluster, mut fork] = [start(), start()];
     run_steps(&mut fork, TIMELINE, 2 * forked_entry_count, 2);
     cluster.kill_node(NODE_3);
     run_steps(&mut cluster, TIMELINE, step_count, steps_per_entry);
@@ -67,6 +76,25 @@ fn diverged_replica_keeps_its_data_and_serves_nothing_until_a_move_replaces_it()
     cluster.wait_until_settled(ms(20_000));
     start_move(&mut cluster, 2, &[1, 2, 3]);
     verify_after_power_loss(cluster);
+}
+
+#[test]
+fn diverged_replica_is_found_before_the_finalization_after_a_rollback_unless_it_runs_the_previous_release() {
+    let start = || {
+        let mut cluster = start_idle_cluster(4, 2, |_| {});
+        cluster.accept_rollback();
+        cluster.run_for(ms(3_000));
+        cluster
+    };
+    let mut cluster = fork_cluster(start, 20, 1, 10);
+    cluster.get_machine(NODE_3).newest_version = ClusterVersion::FIRST;
+    cluster.start_node(NODE_3);
+    commit_steps(&mut cluster);
+    assert_eq!(list_diverged_replicas(&cluster), [], "release 0.4.0 has no such messages");
+    cluster.kill_node(NODE_3);
+    cluster.get_machine(NODE_3).newest_version = ClusterVersion::SECOND;
+    cluster.start_node(NODE_3);
+    wait_for_detection(&mut cluster);
 }
 
 #[test]
@@ -221,5 +249,90 @@ fn majority_moves_between_shards_beside_a_diverged_replica() {
         cluster.run_until(ms(20_000), |cluster| cluster.get_replicator(host).get_replica_status(TIMELINE).is_none());
         commit_steps(&mut cluster);
         assert_eq!(list_diverged_replicas(&cluster), [(NODE_3, TIMELINE)]);
+    }
+}
+
+/// Returns a stopped cluster as after an `accept-rollback` of release 0.4.0. Node 4 has a history with later terms, in which
+/// the timeline has made `moves`. Nodes 1 and 2 have since acknowledged `step_count` steps, and have stopped at the last.
+fn start_cluster_with_later_member(moves: &[[u32; 3]], step_count: u64, forked_step_count: u64) -> Cluster {
+    let [mut cluster, mut fork] = [(); 2].map(|()| start_idle_cluster(4, 2, |_| {}));
+    for (generation, ids) in (1..).zip(moves) {
+        start_move(&mut fork, generation, ids);
+        fork.run_for(ms(4_000));
+    }
+    for successor in [NODE_4, NODE_1, NODE_4] {
+        let leader = fork.find_leader(TIMELINE).unwrap();
+        assert!(fork.get_replicator(leader).transfer_leadership(TIMELINE, successor));
+        fork.run_for(ms(1_000));
+    }
+    run_steps(&mut fork, TIMELINE, forked_step_count, 1);
+    [NODE_3, NODE_4].into_iter().for_each(|node| cluster.kill_node(node));
+    run_steps(&mut cluster, OTHER_TIMELINE, 300, 1);
+    let expected_count = get_step_count(&cluster) + step_count;
+    run_steps(&mut cluster, TIMELINE, step_count - 1, 1);
+    cluster.run_step(NODE_1, TIMELINE, Urgency::Immediate);
+    cluster.run_until(ms(1_000), |cluster| get_step_count(cluster) == expected_count);
+    [NODE_1, NODE_2].into_iter().for_each(|node| cluster.crash_node(node));
+    cluster.get_machine(NODE_4).disk = copy_disk(&mut fork, NODE_4);
+    cluster
+}
+
+/// Neither node knows after its restart that the only step is committed. With the second `moves`, node 2 has left and joined again.
+#[test]
+fn later_member_of_another_history_overwrites_no_acknowledged_entry() {
+    for moves in [&[[1, 2, 4]][..], &[[1, 3, 4], [1, 2, 4]]] {
+        for newest_version in [ClusterVersion::FIRST, ClusterVersion::SECOND] {
+            let mut cluster = start_cluster_with_later_member(moves, 1, 5);
+            let step_count = get_step_count(&cluster);
+            cluster.get_machine(NODE_4).newest_version = newest_version;
+            [NODE_4, NODE_1, NODE_2].into_iter().for_each(|node| cluster.start_node(node));
+            // Node 4 campaigns first.
+            cluster.cut_links.extend([(NODE_1, NODE_2), (NODE_2, NODE_1)]);
+            cluster.run_for(ms(400));
+            cluster.cut_links.clear();
+            cluster.run_for(ms(10_000));
+            for node in [NODE_1, NODE_2] {
+                assert_eq!(cluster.describe_replica(node, TIMELINE).turn_count, step_count, "moves={moves:?}");
+            }
+            commit_steps(&mut cluster);
+            if newest_version == ClusterVersion::SECOND {
+                cluster.run_until(ms(10_000), |cluster| list_diverged_replicas(cluster) == [(NODE_4, TIMELINE)]);
+            }
+        }
+    }
+}
+
+/// Node 2 alone cannot prove that the membership is unchanged, and node 4 has fewer steps in a log with later terms.
+#[test]
+fn later_member_that_disagrees_gets_no_vote_at_cluster_version_1() {
+    let mut cluster = start_cluster_with_later_member(&[[1, 2, 4]], 30, 5);
+    [NODE_2, NODE_4].into_iter().for_each(|node| cluster.start_node(node));
+    let term = cluster.describe_replica(NODE_2, TIMELINE).term;
+    assert_leaderless(&mut cluster);
+    assert_eq!(cluster.describe_replica(NODE_2, TIMELINE).term, term);
+    assert_eq!(Vec::from_iter(cluster.get_replicator(NODE_4).list_isolated_timelines().iter()), [TIMELINE]);
+    cluster.start_node(NODE_1);
+    commit_steps(&mut cluster);
+    assert_eq!(list_diverged_replicas(&cluster), [(NODE_4, TIMELINE)]);
+}
+
+/// Node 2 has missed the whole move, and is needed for a majority, whether or not the removed node 3 still runs.
+#[test]
+fn later_member_of_the_same_history_gets_the_vote_of_a_replica_that_is_behind() {
+    for (is_node_3_running, newest_version) in
+        [(false, ClusterVersion::SECOND), (true, ClusterVersion::SECOND), (true, ClusterVersion::FIRST)]
+    {
+        let mut cluster = start_idle_cluster(4, 1, |_| {});
+        cluster.kill_node(NODE_2);
+        start_move(&mut cluster, 1, &[1, 2, 4]);
+        cluster.run_for(ms(4_000));
+        commit_steps(&mut cluster);
+        [NODE_1, NODE_3, NODE_4].into_iter().for_each(|node| cluster.kill_node(node));
+        for node in [NODE_3, NODE_4].into_iter().filter(|&node| node == NODE_4 || is_node_3_running) {
+            cluster.get_machine(node).newest_version = newest_version;
+            cluster.start_node(node);
+        }
+        cluster.start_node(NODE_2);
+        commit_steps(&mut cluster);
     }
 }

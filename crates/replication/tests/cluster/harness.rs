@@ -81,6 +81,8 @@ pub struct Machine {
     pub is_disk_stalled: bool,
     pub is_checkpoint_stalled: bool,
     pub is_paused: bool,
+    /// With the first, the next process announces release 0.4.0.
+    pub newest_version: ClusterVersion,
     /// How far the wall clock is behind when the node starts.
     pub start_clock_lag: Duration,
     /// What the checkpoint jobs have passed to the record and the archive.
@@ -169,6 +171,7 @@ impl Cluster {
             is_disk_stalled: false,
             is_checkpoint_stalled: false,
             is_paused: false,
+            newest_version: ClusterVersion::SECOND,
             start_clock_lag: Duration::ZERO,
             recorded_runs: Vec::new(),
             process: None,
@@ -222,7 +225,8 @@ impl Cluster {
         let log_start = machine.disk.store.get_log_start().unwrap();
         let writer = open_log(machine.disk.log.share(), LogOptions::for_simulation(seed), log_start).unwrap();
         let disk_condition = if machine.is_disk_copied { DiskCondition::Copied } else { DiskCondition::Intact };
-        let config = Config { node, seed, disk_condition, ..self.config.clone() };
+        let config =
+            Config { node, seed, disk_condition, newest_version: machine.newest_version, ..self.config.clone() };
         let mut replicator = Replicator::open(now, config, machine.disk.store.clone(), &writer.get_handle()).unwrap();
         replicator.set_active_version(self.active_version);
         // No test of this layer loses all disks of a timeline, so the replicas that exist must prevent a second creation.

@@ -174,6 +174,12 @@ impl Replicator {
             self.with_replica(timeline, |replica, context| replica.report_conflict(context, sender, true));
             return Err(SnapshotReply::Refused);
         }
+        let serial = sender.serial.max(member.id.serial);
+        if let Some(replica) = self.replicas.get_mut(&timeline)
+            && !replica.admit_later_member(&mut self.context, sender, serial, None)
+        {
+            return Err(SnapshotReply::Refused);
+        }
         let mut hard_state = HardState { term: leader_term, vote: raft::INVALID_ID, commit_index: state.index };
         if let Some(replica) = self.replicas.get(&timeline).filter(|replica| replica.member.id == member.id) {
             let (old, applied) = (replica.get_hard_state(), &replica.log().applied);
