@@ -285,6 +285,46 @@ fn migrations_that_only_add_to_a_counter_can_interleave() {
 }
 
 #[test]
+fn a_migration_is_not_repeated_for_each_of_thousands_that_interleave_with_it() {
+    const TRACK_COUNT: usize = 5000;
+    let format_source = |album_members: &str, track_members: &str| {
+        format!(
+            "export class Track extends Persistent {{
+               constructor(private ledger: Ref<Root>, private index: number) {{ super(); }} touch() {{}} {track_members}
+             }}
+             export class Album extends Persistent {{
+               constructor(private ledger: Ref<Root>, private tracks: Ref<Track>[]) {{ super(); }} touch() {{}} {album_members}
+             }}
+             export default class Root extends Persistent {{
+               total = 0; album?: Ref<Album>; add(count: number) {{ this.total += count; }}
+               async make() {{
+                 const tracks = Array.from({{ length: {TRACK_COUNT} }}, (_, index) => create(Track, [getRef(this), index]));
+                 this.album = await create(Album, [getRef(this), await Promise.all(tracks)]);
+               }}
+               async read() {{ await this.album!.touch(); return this.total; }}
+             }}"
+        )
+    };
+    let migrate = |album_steps: &str, track_steps: &str| {
+        // A repetition for each track makes over 12 million calls, which exceed even this harness's CPU limit.
+        let mut harness = Harness::new(&format_source("", ""));
+        harness.expect_success("make");
+        let format_migration = |steps: &str| format!("static version = 2; async migrate() {{ {steps} }}");
+        harness.deploy(&format_source(&format_migration(album_steps), &format_migration(track_steps)));
+        harness.call("read", &[])
+    };
+    let add = "await this.ledger.add(1);";
+    for (steps, outer_count) in [
+        (format!("for (const track of this.tracks) {{ {add} await track.touch(); }}"), TRACK_COUNT),
+        (format!("{add} for (const track of this.tracks) await track.touch(); {add}"), 2),
+    ] {
+        expect_json(migrate(&steps, add), &(TRACK_COUNT + outer_count).to_string());
+        let failing_steps = format!("{add} if (this.index === 20) throw new Error('invalid track');");
+        expect_failure(migrate(&steps, &failing_steps), ErrorCode::ApplicationError, "invalid track");
+    }
+}
+
+#[test]
 fn migrations_that_interleave_in_both_orders_abort_until_one_makes_its_call_first() {
     let format_transfer = |call: &str| format!("await ledger.addCash(-60); await {call}; await ledger.addReserve(60);");
     let auditor_migration = format_transfer("branch.getTotal()");
