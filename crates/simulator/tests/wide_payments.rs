@@ -15,6 +15,7 @@ use vatline_simulator::{
 const SECOND: Duration = Duration::from_secs(1);
 /// The payments in each second.
 const RATES: [u32; 11] = [100, 500, 500, 500, 100, 100, 100, 100, 100, 100, 100];
+const BURST_END: Duration = Duration::from_secs(4);
 const HOT_ACCOUNT_COUNT: usize = 4;
 const SOURCE: &str = r#"
 import { Persistent, create, type Ref } from "vatline";
@@ -80,20 +81,21 @@ fn run_burst(seed: u64, node_count: u32) -> Result<(usize, Duration)> {
     Ok((failure_count, last_slow.map_or(Duration::ZERO, |(_, send_time)| send_time)))
 }
 
-fn check_recovery(node_count: u32) {
+fn check_recovery(node_count: u32, recovery_time: Duration) {
+    let deadline = BURST_END + recovery_time;
     let results = measure_seeds(1..3, |seed| run_burst(seed, node_count).unwrap());
     assert!(
-        results.iter().all(|&(failure_count, last_slow_time)| failure_count == 0 && last_slow_time < 9 * SECOND),
-        "expected no failure, and no slow payment from 5 s after the burst: results={results:?}"
+        results.iter().all(|&(failure_count, last_slow_time)| failure_count == 0 && last_slow_time < deadline),
+        "expected no failure, and no slow payment from deadline={deadline:?}: results={results:?}"
     );
 }
 
 #[test]
-fn backlog_of_a_burst_with_a_killed_leader_ends_within_5_s_on_5_nodes() {
-    check_recovery(5);
+fn backlog_of_a_burst_with_a_killed_leader_ends_within_3_s_on_5_nodes() {
+    check_recovery(5, 3 * SECOND);
 }
 
 #[test]
 fn backlog_of_a_burst_with_a_killed_leader_ends_within_5_s_on_24_nodes() {
-    check_recovery(24);
+    check_recovery(24, 5 * SECOND);
 }
