@@ -10,7 +10,8 @@ import sys
 import tempfile
 from pathlib import Path
 
-COMMANDS = ("deploy", "dev", "test")
+# `vatline dev` is absent, because it reads each later save without this step.
+COMMANDS = ("deploy", "test")
 BUILT_IN_CLASSES = {"Persistent", "Indexed", "Index", "TaskQueue"}
 # A script can edit a file that already has lists, so they are marked and replaced. They add no line.
 MARKER = "/* added by query_lists.py */"
