@@ -88,7 +88,12 @@ async def create_diverged_cluster():
     await cluster.run_command("upgrade", "finalize")
     await asyncio.sleep(3)
     assert None not in await send_to_all(cluster, boxes, "addAmount", 1000, total_timeout=5), "a vat is unavailable before the trigger"
-    status = await cluster.get_status()
+    # A vat that is being activated or deactivated has no leader for a moment.
+    for _ in range(40):
+        status = await cluster.get_status()
+        if status["leaderless_timeline_count"] == 0:
+            break
+        await asyncio.sleep(0.5)
     diverged_counts = [len(node["diverged_timelines"]) for node in status["nodes"]]
     assert diverged_counts[:2] == [0, 0] and diverged_counts[2] > 0 and status["leaderless_timeline_count"] == 0, f"diverged_counts={diverged_counts}"
     print("diverged_counts:", diverged_counts)

@@ -66,7 +66,7 @@ impl Classifier {
     }
 
     /// Returns the partial and the uncertain transactions. Each of `committed` holds the turns of one, and is not empty.
-    /// `unread_bounds` has, for each timeline with unread turns, a timestamp that none of them exceeds.
+    /// `unread_bounds` has, for each timeline with unread turns, a clock that none of them exceeds.
     pub fn classify_transactions(
         &self,
         committed: impl Iterator<Item = Vec<RecordedTurn>>,
@@ -101,10 +101,10 @@ impl Classifier {
         let is_missing = |other: &TimelineId| {
             !undecided_timelines.contains(other) && turns.iter().all(|turn| turn.timeline != *other)
         };
-        let timestamp = turns.first().map(|turn| turn.timestamp);
+        let clock = turns.first().map(|turn| turn.clock);
         // A turn of release 0.1.0 has its timeline and index instead of a tag, so no other turn matches it.
         let is_searched = |other: &TimelineId| {
-            !tag.contains('-') && unread_bounds.get(other).is_none_or(|bound| Some(*bound) < timestamp)
+            !tag.contains('-') && unread_bounds.get(other).is_none_or(|bound| Some(*bound) < clock)
         };
         let can_lack_turn = if participants.is_disjoint(&self.abandoned) { &self.salvaged } else { &participants };
         let (missing_timelines, unknown_timelines): (BTreeSet<_>, BTreeSet<_>) =

@@ -34,7 +34,9 @@ const NODE_TIMEOUT: Duration = Duration::from_secs(5);
 const SEARCH_TIMEOUT: Duration = Duration::from_secs(300);
 /// Limits the scan of the whole record. It precedes the search, and does not count toward [`SEARCH_TIMEOUT`].
 const FULL_SCAN_TIMEOUT: Duration = Duration::from_secs(60);
-/// A timeline applies a commit this long after one with a later timestamp only if a failure delays the decision.
+/// Both timeouts grow by this much for each timeline, since even one without turns costs requests.
+const TIMEOUT_PER_TIMELINE: Duration = Duration::from_millis(20);
+/// A timeline applies a commit this long after one with a later clock only if a failure delays the decision.
 const MAX_DECISION_DELAY: Duration = Duration::from_secs(60);
 const MAX_CONCURRENT_TIMELINES: usize = 16;
 const PAGE_TURN_COUNT: usize = 1000;
@@ -48,7 +50,7 @@ pub struct SalvageReport {
     pub partial_transactions: Vec<PartialTransaction>,
     /// Those that may be whole, absent or partial, because their turns are undecided or could not be read.
     pub uncertain_transactions: Vec<PartialTransaction>,
-    /// Transactions from before this time were not searched.
+    /// Transactions whose [`RecordedTurn::clock`] is before this time were not searched. Their own time can be set back.
     pub searched_since: Timestamp,
     /// The timelines of which some turns could not be read. They can have further partial transactions. So can the salvaged
     /// vats without turns, which are listed unless the whole record was read.
@@ -77,7 +79,7 @@ pub(crate) type SalvagedRuns = BTreeMap<TimelineId, Vec<HistoryRun>>;
 struct SearchResult {
     /// The tag and the clock of each committed turn that was found.
     commits: BTreeSet<(String, Timestamp)>,
-    /// For each searched timeline that is not salvaged, the time after which all its turns were read.
+    /// For each searched timeline that is not salvaged, the clock after which all its turns were read.
     complete_since: BTreeMap<TimelineId, Timestamp>,
 }
 
@@ -109,16 +111,19 @@ pub(crate) async fn resolve_transactions(
         .zip(&manifest.timelines)
         .map(|(rows, record)| decode_epoch_ends(rows, record.position.turn_count))
         .collect();
-    let reader = SurvivorReader::connect(client, salvaged_runs, epoch_ends, describe_run, FULL_SCAN_TIMEOUT).await;
+    let extra_time = TIMEOUT_PER_TIMELINE * manifest.timelines.len() as u32;
+    let reader =
+        SurvivorReader::connect(client, salvaged_runs, epoch_ends, describe_run, FULL_SCAN_TIMEOUT + extra_time).await;
     let salvaged: &BTreeSet<_> =
         &manifest.salvaged_timelines.iter().copied().filter(|id| *id != TimelineId::DIRECTORY).collect();
     let turn_counts = &Vec::from_iter(manifest.timelines.iter().map(|record| record.position.turn_count));
     let count_turns = |timeline: TimelineId| turn_counts[timeline.0 as usize];
     let empty_vats = salvaged.iter().copied().filter(|timeline| count_turns(*timeline) == 0).collect();
     let (first_use, is_scan_complete) = reader.find_first_use(manifest, &empty_vats).await;
-    let reader = &SurvivorReader { deadline: Instant::now() + SEARCH_TIMEOUT, ..reader };
-    let find_start =
-        |timeline| async move { reader.read_timestamp(timeline, count_turns(timeline)).await.unwrap_or_default() };
+    let reader = &SurvivorReader { deadline: Instant::now() + SEARCH_TIMEOUT + extra_time, ..reader };
+    let find_start = |timeline| async move {
+        reader.read_turn(timeline, count_turns(timeline)).await.map_or(Timestamp::default(), |turn| turn.timestamp)
+    };
     let written = salvaged.iter().copied().filter(|timeline| count_turns(*timeline) > 0);
     let starts = stream::iter(written).map(find_start).buffered(MAX_CONCURRENT_TIMELINES);
     let start = starts.collect::<Vec<_>>().await.into_iter().min();
@@ -146,18 +151,18 @@ pub(crate) async fn resolve_transactions(
         };
         let unread_index = reader.visit_turns(timeline, (1, count_turns(timeline)), Some(searched_since), visit).await;
         let Some(unread_index) = unread_index else { return (timeline, None, turns, clock) };
-        let next_timestamp = if unread_index < count_turns(timeline) {
-            reader.read_timestamp(timeline, unread_index + 1).await
+        let next_turn = if unread_index < count_turns(timeline) {
+            reader.read_turn(timeline, unread_index + 1).await
         } else {
             None
         };
-        let unread_until = next_timestamp.map_or(u64::MAX, |next| next.0 + MAX_DECISION_DELAY.as_nanos() as u64);
+        let unread_until = next_turn.map_or(u64::MAX, |next| next.clock.0 + MAX_DECISION_DELAY.as_nanos() as u64);
         (timeline, Some(Timestamp(unread_until)), turns, clock)
     };
     let timelines =
         (1..manifest.timelines.len() as u32).map(TimelineId).filter(|_| !salvaged.is_empty() || first_use.is_some());
     let mut searches = stream::iter(timelines).map(search_timeline).buffered(MAX_CONCURRENT_TIMELINES);
-    // For each timeline with unread turns, a timestamp that none of them exceeds.
+    // For each timeline with unread turns, a clock that none of them exceeds.
     let (mut unread_bounds, mut transactions) = (BTreeMap::new(), BTreeMap::<_, Vec<_>>::new());
     let mut result = SearchResult { commits: BTreeSet::new(), complete_since: BTreeMap::new() };
     let mut salvaged_clocks = BTreeMap::new();
@@ -259,13 +264,13 @@ impl<'a> SurvivorReader<'a> {
         (scans.iter().filter_map(|(first_use, _)| *first_use).min(), scans.iter().all(|(_, is_complete)| *is_complete))
     }
 
-    async fn read_timestamp(&self, timeline: TimelineId, index: u64) -> Option<Timestamp> {
-        let mut timestamp = None;
-        self.visit_turns(timeline, (index, index), None, |turn| timestamp = Some(turn.timestamp)).await;
-        timestamp
+    async fn read_turn(&self, timeline: TimelineId, index: u64) -> Option<RecordedTurn> {
+        let mut found = None;
+        self.visit_turns(timeline, (index, index), None, |turn| found = Some(turn)).await;
+        found
     }
 
-    /// Returns the index of the last turn that could not be read.
+    /// Returns the index of the last turn that could not be read. `since` bounds the clock.
     async fn visit_turns(
         &self,
         timeline: TimelineId,
@@ -273,7 +278,7 @@ impl<'a> SurvivorReader<'a> {
         since: Option<Timestamp>,
         mut visit: impl FnMut(RecordedTurn),
     ) -> Option<u64> {
-        let filter = TurnFilter { since, ..TurnFilter::default() };
+        let filter = TurnFilter { since, is_since_clock: true, ..TurnFilter::default() };
         let epoch_ends = Some(self.epoch_ends[timeline.0 as usize].clone());
         let mut request =
             PageRequest { timeline, from_index, limit: PAGE_TURN_COUNT, filter, epoch_ends, ..PageRequest::default() };
@@ -289,7 +294,7 @@ impl<'a> SurvivorReader<'a> {
                 Err(next_index) => {
                     let (first, last) = (request.from_index, last_index.min(next_index - 1));
                     let turns = runs.iter().flat_map(|run| (self.describe_run)(timeline, run, first..=last));
-                    turns.filter(|turn| Some(turn.timestamp) >= since).for_each(&mut visit);
+                    turns.filter(|turn| Some(turn.clock) >= since).for_each(&mut visit);
                     if first <= last_stored_index {
                         unread_index = Some(last.min(last_stored_index));
                     }

@@ -8,7 +8,7 @@ use mock::{MockCluster, Role};
 use serde_json::{Value, json};
 use vatline_backup::{BackupMode, BackupOptions, Location, TakenBackup, take_backup};
 use vatline_model::{
-    ErrorCode, Failure, TimelineId,
+    ErrorCode, Failure, TimelineId, Timestamp,
     admin::{
         AdminRequest,
         backup::{BACKUP_PROTOCOL_VERSION, BackupRequest, RowPage},
@@ -19,6 +19,7 @@ use vatline_model::{
 };
 
 const MAPPED_TIMELINE_COUNT: u32 = 2;
+const HOUR_NANOSECONDS: u64 = 3_600_000_000_000;
 
 #[derive(Clone, Default)]
 struct Survivor {
@@ -29,6 +30,9 @@ struct Survivor {
     replicas: Vec<(u32, Value)>,
     /// The participants of the only turn of timeline 1.
     participants: Vec<u32>,
+    /// The time of that turn is an hour behind its clock, which is the time and the clock of the other turns.
+    /// Timeline 1 then has a majority.
+    is_time_set_back: bool,
 }
 
 /// The log was last changed after `rollback_count` rollbacks.
@@ -51,7 +55,8 @@ fn answer_request(node: u32, survivor: &mut Survivor, members: &Value, request: 
             json!({"version": survivor.map_version, "history": history, "members": members})
         }
         AdminRequest::Directory(DirectoryRequest::GetStatus) => json!({
-            "nodes": [], "timeline_count": MAPPED_TIMELINE_COUNT, "unavailable_timelines": [0, 1],
+            "nodes": [], "timeline_count": MAPPED_TIMELINE_COUNT,
+            "unavailable_timelines": if survivor.is_time_set_back { json!([0]) } else { json!([0, 1]) },
             "under_replicated_timelines": [], "prepared_count": 0, "oldest_prepare_age_ms": 0,
             "leaderless_timeline_count": 2, "moving_timeline_count": 0, "deploy": 0, "contended_cells": [],
         }),
@@ -81,9 +86,26 @@ fn answer_request(node: u32, survivor: &mut Survivor, members: &Value, request: 
             let (timeline, participants) = (request.timeline, survivor.participants.iter().copied().map(TimelineId));
             let participants = participants.filter(|_| timeline.0 == 1).collect();
             let transaction = format!("1-{timeline}");
-            let turn =
-                RecordedTurn { timeline, index: 1, transaction, root: timeline, participants, ..Default::default() };
-            json!(RecordPage { turns: vec![turn], next_index: 2, ..RecordPage::default() })
+            let clock = Timestamp(2 * HOUR_NANOSECONDS);
+            let timestamp =
+                Timestamp(clock.0 - u64::from(survivor.is_time_set_back && timeline.0 == 1) * HOUR_NANOSECONDS);
+            let turn = RecordedTurn {
+                timeline,
+                index: 1,
+                transaction,
+                root: timeline,
+                participants,
+                clock,
+                timestamp,
+                ..Default::default()
+            };
+            let is_selected =
+                request.filter.get_since() <= if request.filter.is_since_clock { clock } else { timestamp };
+            json!(RecordPage {
+                turns: Vec::from_iter(is_selected.then_some(turn)),
+                next_index: 2,
+                ..RecordPage::default()
+            })
         }
         _ => Value::Null,
     }
@@ -159,4 +181,13 @@ async fn vats_beyond_the_map_are_salvaged_and_their_partial_transactions_are_lis
     assert_eq!(report["partial_transactions"][0]["missing_timelines"], json!([5]), "{report}");
     assert_eq!(manifest.salvaged_timelines, [0, 1, 2, 3, 4, 5].map(TimelineId));
     assert_eq!(Vec::from_iter(manifest.timelines.iter().map(|record| record.position.turn_count)), [0, 1, 0, 1, 0, 0]);
+}
+
+#[tokio::test]
+async fn a_partial_transaction_is_listed_although_the_salvaged_vat_ends_at_a_later_time() {
+    let sealed_replica = (1, json!({"timeline": 1, "state": "sealed"}));
+    let replicas = [sealed_replica, describe_replica(2, 1, 0, false)];
+    let survivor = Survivor { participants: vec![1, 2], is_time_set_back: true, ..create_survivor(0, replicas) };
+    let report = json!(take_salvage([survivor.clone(), survivor]).await.unwrap().salvage_report);
+    assert_eq!(report["partial_transactions"][0]["missing_timelines"], json!([2]), "{report}");
 }

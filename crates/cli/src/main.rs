@@ -10,6 +10,7 @@ mod local_cluster;
 mod options;
 mod output;
 mod progress;
+mod revocations;
 mod syntax;
 
 use std::process::ExitCode;

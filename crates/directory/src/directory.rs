@@ -20,7 +20,9 @@ use vatline_replication::Replicator;
 
 use crate::{
     Config, Message, StartError,
+    abandoned_deploy::AbandonedDeploy,
     answers::{Answerer, check_claims},
+    closing::Closing,
     context::{Context, IDLE_TICK},
     exchanges::{Exchanges, redirect_command},
     gossip::{Gossip, broadcast_delta, send_update},
@@ -99,6 +101,8 @@ pub struct Directory {
     unknown_vats: UnknownVats,
     vat_listings: VatListings,
     required_vats: RequiredVats,
+    closing: Closing,
+    abandoned_deploy: AbandonedDeploy,
     silent_nodes: SilentNodes,
     profile_announcer: Option<ProfileAnnouncer>,
     /// For [`DEFAULT_REPLICA_COUNT`] and for [`MAX_REPLICA_COUNT`].
@@ -162,6 +166,9 @@ impl Directory {
             unknown_vats: UnknownVats::default(),
             vat_listings: VatListings::default(),
             required_vats: RequiredVats::default(),
+            closing: Closing::load(&values).map_err(|error| StartError::UnreadableMap(error.to_string()))?,
+            abandoned_deploy: AbandonedDeploy::load(&values)
+                .map_err(|error| StartError::UnreadableMap(error.to_string()))?,
             silent_nodes: SilentNodes::default(),
             profile_announcer: None,
             pools: [DEFAULT_REPLICA_COUNT, MAX_REPLICA_COUNT].map(Pool::new),
@@ -306,7 +313,14 @@ impl Directory {
     ) {
         self.context.now = now.monotonic;
         self.exchanges.credential = Some(credential);
-        self.operations.handle_request(&mut self.context, &mut self.exchanges, (connection, request_id), request);
+        self.operations.handle_request(
+            &mut self.context,
+            &mut self.exchanges,
+            &mut self.closing,
+            &self.abandoned_deploy,
+            (connection, request_id),
+            request,
+        );
         self.exchanges.credential = None;
         self.context.wake_now();
     }
@@ -445,6 +459,8 @@ impl Directory {
             migration_reports,
         );
         self.operations.tick(context, exchanges, replicator);
+        self.closing.tick(context, exchanges, replicator);
+        self.abandoned_deploy.tick(context, exchanges, replicator);
         if let Some(announcer) = &mut self.profile_announcer {
             announcer.tick(context, exchanges, replicator, self.hosting.is_map_verified());
         }
@@ -596,6 +612,7 @@ impl Directory {
         }
         self.seed_members = self.get_members().cloned().collect();
         let map = std::mem::take(&mut self.context.map);
+        self.abandoned_deploy.handle_discarded_map(replicator, &map);
         map.get_records_after(Version(0)).for_each(|(key, _)| replicator.put_node_value(key.encode(), None));
         self.context.messages.clear();
         self.gossip = Gossip::new(self.context.now, self.seed_members.iter().map(|member| member.id).collect());
@@ -712,7 +729,7 @@ impl Placement for Directory {
 
     #[inline]
     fn is_cluster_closed(&self) -> Option<bool> {
-        self.context.map.is_closed()
+        if self.closing.is_pending() { Some(true) } else { self.context.map.is_closed() }
     }
 
     fn get_root_object(&self) -> Option<vatline_model::ObjectId> {

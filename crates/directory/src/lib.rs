@@ -5,8 +5,10 @@
 //! timelines belong; their own leaders take them there (`hosting`). The directory tracks no leaders and receives no
 //! heartbeats: a node that needs live facts asks the nodes that have them (`exchanges`, `answers`, `operations`).
 
+mod abandoned_deploy;
 mod activation;
 mod answers;
+mod closing;
 mod config;
 mod context;
 mod directory;

@@ -181,6 +181,8 @@ pub enum Command {
     RaiseClusterVersion(ClusterVersion),
     /// `Deploy`, and later copies get the summary with their reply. It needs [`ClusterVersion::SECOND`].
     DeployAfterDryRun(Box<PlannedDeploy>, DryRunSummary),
+    /// Has an effect once for each id. Only the nodes that accept a rollback send it, and none of them runs release 0.4.0.
+    CloseCluster(u64),
 }
 
 /// It is stored only if `previous` is still the latest deploy, and the result of the search still holds.

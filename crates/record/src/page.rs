@@ -245,6 +245,7 @@ impl<'a> PageReader<'a> {
                 || view.decode_details().1.any(is_change)
         };
         filter.overlaps_period(view.get_time(), view.get_time())
+            && (!filter.is_since_clock || filter.get_since() <= view.timestamp)
             && object.is_none_or(concerns_object)
             && self.calls.is_none_or(|calls| turn.is_root_of(calls))
             && transaction.as_ref().is_none_or(|expected| *expected == format_transaction(turn))

@@ -118,6 +118,15 @@ fn a_period_selects_by_time_when_the_hybrid_clock_is_ahead() {
 }
 
 #[test]
+fn a_bound_of_the_clock_selects_turns_with_an_earlier_time() {
+    let directory = TempDir::new().unwrap();
+    let mut writer = open_writer(&directory);
+    [1..=3, 4..=6].into_iter().for_each(|indexes| append_turns_with_clock(&mut writer, indexes, Some(5000)));
+    let filter = TurnFilter { since: Some(Timestamp(5_003_000_000)), is_since_clock: true, ..TurnFilter::default() };
+    assert_eq!(read_page(&writer, 1, filter).0, [3, 4, 5, 6]);
+}
+
+#[test]
 fn a_period_skips_no_turn_because_of_a_discarded_one() {
     // With the smaller bound, each run fills a segment, so its index is read from a file.
     for max_bytes in [MAX_BYTES, 12 << 10] {

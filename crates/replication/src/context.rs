@@ -215,8 +215,8 @@ impl Context {
         }
     }
 
-    /// Returns true if `node` may be sent the messages that find conflicts. They change no stored format, so they need not wait
-    /// for the finalization. If `node` has just returned to release 0.4.0, it drops them.
+    /// Returns true if `node` may be sent the messages that find conflicts. They change no stored format, so after an accepted
+    /// rollback they do not wait for the finalization. If `node` has just returned to release 0.4.0, it drops them.
     pub fn decodes_second_version(&self, node: NodeId) -> bool {
         self.active_version >= ClusterVersion::SECOND
             || (self.config.newest_version >= ClusterVersion::SECOND

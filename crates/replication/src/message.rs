@@ -23,7 +23,8 @@ use crate::{
 };
 
 const MAX_BUNDLE_CAPACITY: usize = 32 << 10;
-/// A process that decodes the messages of cluster version 2 counts its heartbeats from here. Release 0.4.0 counts from 0.
+/// A process that decodes the messages of cluster version 2 counts its heartbeats from here once its cluster has accepted a
+/// rollback. Any other counts from 0, as release 0.4.0 does.
 pub(crate) const SECOND_VERSION_HEARTBEAT_BASE: u64 = 1 << 48;
 
 /// An opaque message. It may be lost, duplicated, reordered or arbitrarily late.

@@ -82,6 +82,8 @@ pub struct RollbackPlan {
     /// The disks are proven to be states of one point in time. Otherwise any timeline that needs an untrusted disk can lack
     /// a commit that another has.
     pub is_single_point_in_time: bool,
+    /// No node has run on any of the disks since a restore wrote them.
+    pub is_unused_restore: bool,
     /// The sets of hosts that have the logs of one timeline as its voters, and so witness each other.
     host_groups: BTreeSet<Vec<NodeId>>,
 }
@@ -113,6 +115,8 @@ impl RollbackPlan {
             leaderless_timelines: BTreeSet::new(),
             incomplete_timelines: BTreeSet::new(),
             is_single_point_in_time: false,
+            is_unused_restore: (disks.iter().filter(|disk| !disk.log_groups.is_empty()))
+                .all(|disk| disk.copy_point == CopyPoint::Restore),
             host_groups: BTreeSet::new(),
         };
         let disks_by_node = disks.iter().map(|disk| (disk.node, disk)).collect();
@@ -125,7 +129,7 @@ impl RollbackPlan {
     fn prove_single_point_in_time(&self, disks: &[DiskDescription]) -> bool {
         let disks: Vec<_> = disks.iter().filter(|disk| !disk.log_groups.is_empty()).collect();
         disks.len() <= 1
-            || disks.iter().all(|disk| disk.copy_point == CopyPoint::Restore)
+            || self.is_unused_restore
             || (disks.iter().all(|disk| disk.copy_point != CopyPoint::Unknown)
                 && (disks.iter().all(|disk| disk.has_all_members_as_peers) || self.are_hosts_connected()))
     }

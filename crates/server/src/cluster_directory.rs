@@ -201,6 +201,28 @@ impl ClusterDirectory {
         self.write_manifest(&manifest)
     }
 
+    /// Reverses [`Self::unlist_node`] for each of `members` whose `node.toml` still exists, which shows that it was added here.
+    pub fn relist_nodes(&self, members: &[Member]) -> anyhow::Result<()> {
+        let _lock = self.lock_manifest()?;
+        let (mut client_config, mut manifest) = (ClientConfig::load(&self.path)?, self.read_manifest()?);
+        let listed_ids: HashSet<_> = manifest.nodes.iter().map(|listed| listed.id).collect();
+        let is_unlisted =
+            |member: &&Member| !listed_ids.contains(&member.id) && self.get_config_path(member.id).exists();
+        for &Member { id, ref client_address, .. } in members.iter().filter(is_unlisted) {
+            let Config { http, data_directory, .. } = Config::load(&self.get_config_path(id))?;
+            client_config.seeds.retain(|seed| seed.id != id);
+            client_config.seeds.push(Seed { id, address: client_address.clone() });
+            manifest.nodes.push(ManifestNode { id, pid: None, http_address: http.address, data_directory });
+        }
+        if manifest.nodes.len() == listed_ids.len() {
+            return Ok(());
+        }
+        client_config.seeds.sort_by_key(|seed| seed.id);
+        manifest.nodes.sort_by_key(|listed| listed.id);
+        replace_json_file(&self.path.join(CLIENT_CONFIG_FILE), &client_config)?;
+        self.write_manifest(&manifest)
+    }
+
     fn write_nodes(
         &self,
         nodes: &[NodePlan],

@@ -12,7 +12,7 @@ Of 180 lost calls that were examined, 165 had no conflict in any log, and 15 had
 It refuses if the two summaries contradict each other, or if a majority of its voters has logged no change of the membership. Such a change cannot have been committed in this history, and that majority elects a leader itself, which applies the last entries and so shows the conflict.
 A replica that a rollback has reinstated is exempt until it has caught up, because there a majority can lack a committed change.
 
-These messages, and after an accepted rollback the comparison of digests, no longer wait for `upgrade finalize`. A node sends them only to a peer whose heartbeat numbers start at 2^48, which marks this release, and which 0.4.0 takes for ordinary numbers. The proof by a majority also works against a candidate of 0.4.0.
+After an accepted rollback, these messages and the comparison of digests no longer wait for `upgrade finalize`. A node sends them only to a peer whose heartbeat numbers start at 2^48, which marks this release, and which 0.4.0 takes for ordinary numbers. The proof by a majority also works against a candidate of 0.4.0.
 
 `status` now also names a replica that conflicts with a voter and reaches no majority, if the timeline continues without it. Such a replica can count a drained node as agreeing, and was listed only as under-replicated.
 
@@ -20,8 +20,9 @@ These messages, and after an accepted rollback the comparison of digests, no lon
 - Comparing the unapplied entries too. An uncommitted entry may legally contradict a later leader.
 - Recording a conflict from the proof by a majority. A late request of an abandoned disk would then exclude a healthy replica for good, whereas a refusal costs only a retry.
 - Comparing all digests at cluster version 1 in every cluster. It adds messages to every rolling upgrade, and races the elections anyway.
+- Marking the heartbeats of every cluster. That was the first version, and `hot_leader_and_its_successor_survive_the_packets_of_600_nodes` failed with it.
 
-**Cost.** One round trip before a replica that is behind votes for a new member. About 5 bytes in each heartbeat. Two new messages between replicas, and no new stored format.
+**Cost.** One round trip before a replica that is behind votes for a new member. About 5 bytes in each heartbeat of a cluster that has accepted a rollback. Two new messages between replicas, and no new stored format.
 
 **Limits.** What 0.4.0 has overwritten is gone: with `--no-upgrade`, a mere restart on 0.4.0 lost 702 of 720 calls. A node of 0.4.0 still votes for the other history.
 If only one node of the surviving history runs, and it has applied nothing that contradicts the candidate, it votes: the two disks are then those of an ordinary move that this node has missed. The same holds if that history was changing its own membership at the stop.

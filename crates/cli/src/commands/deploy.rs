@@ -182,6 +182,10 @@ pub async fn deploy_application(
     cluster_directory: &Path,
 ) -> anyhow::Result<DeployReply> {
     check_earlier_deploy_exists(client, &application, cluster_directory).await?;
+    if crate::revocations::can_revoke(&application) {
+        crate::revocations::write_revocation_marker(cluster_directory)
+            .unwrap_or_else(|error| eprintln!("warning: {error:#}"));
+    }
     let earlier_token = read_root_token(cluster_directory);
     let client = client.with_timeout(DEPLOY_TIMEOUT);
     let result = Deployer::new(&client, options, &create_progress_display()).deploy(application).await;

@@ -35,7 +35,7 @@ fn a_node_syncs_every_file_of_a_copy_before_it_is_accepted() {
     // The command starts the node, and then fails because of the copy.
     let mut start = cluster.build_command(&["cluster", "start"]);
     start.env("LD_PRELOAD", compile_library(&cluster, SYNC_LIBRARY)).env("SYNC_LOG", &log_path).output().unwrap();
-    cluster.run(&["node", "accept-rollback"]);
+    crate::disk_state::accept_and_open(&cluster, &[]);
     let log = fs::read_to_string(log_path).unwrap();
     let synced_paths = BTreeSet::from_iter(log.lines());
     let is_unsynced = |path: &&str| !synced_paths.contains(path) && fs::exists(path).unwrap();

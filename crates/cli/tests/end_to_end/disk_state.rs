@@ -13,13 +13,22 @@ const ACCEPT_COMMAND: [&str; 2] = ["node", "accept-rollback"];
 /// Starts a cluster in which most data directories are copies.
 pub fn start_and_accept_rollback(cluster: &TestCluster) {
     cluster.assert_failure(&["cluster", "start"], "vatline node accept-rollback");
-    cluster.run(&ACCEPT_COMMAND);
+    accept_and_open(cluster, &[]);
+}
+
+/// Returns the report of the command. The cluster is closed afterwards if its application can revoke references.
+pub fn accept_and_open(cluster: &TestCluster, options: &[&str]) -> serde_json::Value {
+    let report = cluster.run_json(&[&ACCEPT_COMMAND, options].concat());
+    if report["is_closed"] == true {
+        cluster.run(&["cluster", "open"]);
+    }
+    report
 }
 
 /// Likewise for the latest directories of nodes that were killed under load, whose undecided transactions count as uncertain.
 pub fn start_and_accept_killed_nodes(cluster: &TestCluster) {
     cluster.assert_failure(&["cluster", "start"], "vatline node accept-rollback");
-    let report = cluster.run_json(&["node", "accept-rollback", "--accept-partial"]);
+    let report = accept_and_open(cluster, &["--accept-partial"]);
     assert_eq!(report["search"]["partial_transactions"], json!([]));
     assert_eq!(report["search"]["unsearched_timelines"], json!([]), "{report}");
 }
@@ -134,9 +143,9 @@ fn a_change_of_mode_needs_the_operator_only_without_a_trusted_majority() {
             fs::remove_dir_all(get_path(&cluster, 3, "data")).unwrap();
             start_node(&cluster, 3);
             wait_until(|| cluster.run(&["status"]).contains("3 of 3 reachable"));
-            cluster.run(&ACCEPT_COMMAND);
+            accept_and_open(&cluster, &[]);
         } else {
-            cluster.run(&["node", "accept-rollback", "--without", "3"]);
+            accept_and_open(&cluster, &["--without", "3"]);
         }
         assert_balance(&cluster, &account, balance);
         wait_until(|| cluster.send_http(1, "GET", "/ready", b"").unwrap().0 == 200);
@@ -188,7 +197,7 @@ fn an_empty_disk_confirms_no_copy() {
     fs::remove_dir_all(get_path(&cluster, 2, "data")).unwrap();
     cluster.assert_failure(&["cluster", "start"], "lost timelines");
     assert_withheld(&cluster, &account, 1, "unverified: the data directory is a copy");
-    cluster.run(&ACCEPT_COMMAND);
+    accept_and_open(&cluster, &[]);
     assert_balance(&cluster, &account, 70);
 }
 
@@ -231,7 +240,7 @@ fn a_rollback_of_the_directory_must_name_every_unreachable_node() {
     cluster.assert_failure(&ACCEPT_COMMAND, "--without 2");
     // No majority can confirm the secrets of node 1.
     cluster.allow_salvage();
-    cluster.run(&["node", "accept-rollback", "--without", "2"]);
+    accept_and_open(&cluster, &["--without", "2"]);
     assert_balance(&cluster, &account, 70);
 }
 
@@ -257,7 +266,7 @@ fn copies_from_two_stops_are_accepted_only_after_their_partial_transactions_are_
 
     cluster.assert_failure(&ACCEPT_COMMAND, "Found 1 partial transaction(s)");
     assert_withheld(&cluster, &payee, 2, "stale");
-    let report = cluster.run_json(&["node", "accept-rollback", "--accept-partial"]);
+    let report = accept_and_open(&cluster, &["--accept-partial"]);
     let missing_timelines = &report["search"]["partial_transactions"][0]["missing_timelines"];
     assert_eq!(*missing_timelines, json!([parse_token(&payee).unwrap().reference.timeline]));
     assert_balance(&cluster, &payer, 60);
@@ -307,7 +316,7 @@ fn a_deleted_surplus_shard_does_not_make_its_node_unreachable() {
     change_mode(&cluster, 1);
     restart_with_shards(1);
     assert!(cluster.run(&["status"]).contains("1 of 1 reachable"));
-    cluster.run(&ACCEPT_COMMAND);
+    accept_and_open(&cluster, &[]);
     assert_balance(&cluster, &account, 70);
 }
 
@@ -332,7 +341,7 @@ fn the_search_is_omitted_only_after_an_orderly_stop() {
         cluster.run(&["cluster", "stop"]);
         [1, 2].into_iter().for_each(|node| change_mode(&cluster, node));
         cluster.assert_failure(&["cluster", "start"], "vatline node accept-rollback");
-        let report = cluster.run_json(&["node", "accept-rollback", "--accept-partial"][..2 + usize::from(is_killed)]);
+        let report = accept_and_open(&cluster, &["--accept-partial"][..usize::from(is_killed)]);
         assert_eq!(report["search"]["partial_transactions"], if is_killed { json!([]) } else { json!(null) });
         assert_balance(&cluster, &payer, 70);
         wait_until_trusted(&cluster);
@@ -353,14 +362,71 @@ fn a_second_rollback_lists_the_transactions_that_the_first_has_abandoned() {
     exchange_data_and_copy(&cluster, 1);
     start_node(&cluster, 1);
     cluster.allow_salvage();
-    cluster.run(&["node", "accept-rollback", "--without", "2"]);
+    accept_and_open(&cluster, &["--without", "2"]);
     start_node(&cluster, 2);
     assert_withheld(&cluster, &payee, 2, "a rollback was accepted while the node was unreachable");
 
     cluster.assert_failure(&ACCEPT_COMMAND, "Found 1 partial transaction(s)");
-    let report = cluster.run_json(&["node", "accept-rollback", "--accept-partial"]);
+    let report = accept_and_open(&cluster, &["--accept-partial"]);
     let missing_timelines = &report["search"]["partial_transactions"][0]["missing_timelines"];
     assert_eq!(*missing_timelines, json!([parse_token(&payer).unwrap().reference.timeline]));
     assert_balance(&cluster, &payer, 70);
     assert_balance(&cluster, &payee, 10);
+}
+
+#[test]
+fn a_rollback_closes_the_cluster_until_the_operator_has_repeated_a_revocation() {
+    let (cluster, account) = start_bank(3);
+    let viewer = cluster.run(&["call", &account, "createViewer"]);
+    let arguments = ["call", &account, "revokeViewer", &viewer];
+    cluster.run(&["cluster", "stop"]);
+    [1, 2, 3].into_iter().for_each(|node| save_copy(&cluster, node));
+    cluster.run(&["cluster", "start"]);
+    cluster.run(&arguments);
+    return_to_copies(&cluster, &[1, 2, 3]);
+    // The code of the cluster's map shows that too.
+    fs::remove_file(cluster.path.join("revocations.marker")).ok();
+
+    cluster.run(&["node", "accept-rollback", "--accept-partial"]);
+    cluster.assert_failure(&["query", &viewer, "getBalance"], "the cluster is closed");
+    cluster.run(&[&arguments[..], &["--operator"]].concat());
+    cluster.run(&["cluster", "open"]);
+    cluster.assert_failure(&["query", &viewer, "getBalance"], "reference_revoked");
+    assert_balance(&cluster, &account, 70);
+}
+
+#[test]
+fn a_second_rollback_reinstates_a_vat_of_an_abandoned_deploy_only_after_a_confirmation() {
+    for is_deploy_abandoned in [true, false] {
+        let (cluster, _, payee) = start_separate_accounts();
+        for timeline in ["0", "1"] {
+            cluster.run(&["timeline", "move", timeline, "--to", "1"]);
+        }
+        cluster.run(&["cluster", "stop"]);
+        save_copy(&cluster, 1);
+        cluster.run(&["cluster", "start"]);
+        if is_deploy_abandoned {
+            cluster.deploy_bank();
+        }
+        cluster.run(&["call", &payee, "deposit", "10"]);
+        cluster.run(&["cluster", "stop"]);
+        exchange_data_and_copy(&cluster, 1);
+        start_node(&cluster, 1);
+        cluster.allow_salvage();
+        accept_and_open(&cluster, &["--accept-partial", "--without", "2"]);
+        cluster.deploy_bank();
+        start_node(&cluster, 2);
+        assert_withheld(&cluster, &payee, 2, "a rollback was accepted while the node was unreachable");
+
+        let command = ["node", "accept-rollback", "--accept-partial"];
+        if is_deploy_abandoned {
+            cluster.assert_failure(&command, "--accept-abandoned-deploy");
+            accept_and_open(&cluster, &["--accept-partial", "--accept-abandoned-deploy"]);
+        } else {
+            // The node first asks the directory for its deploy.
+            wait_until(|| cluster.try_run(&command).status.success());
+            cluster.run(&["cluster", "open"]);
+        }
+        assert_balance(&cluster, &payee, 10);
+    }
 }

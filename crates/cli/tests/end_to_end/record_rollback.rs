@@ -168,6 +168,7 @@ fn a_node_that_has_missed_a_rollback_serves_no_discarded_turn() {
     stop_and_copy_directories(&cluster, &[1, 2], "copy", "data");
     ["1", "2"].iter().for_each(|node| drop(cluster.run(&["cluster", "start", "--node", node])));
     wait_until(|| cluster.try_run(&["node", "accept-rollback", "--without", "3"]).status.success());
+    cluster.run(&["cluster", "open"]);
     wait_until(|| cluster.try_run(&["call", &account, "deposit", "2", "--id", "replacement"]).status.success());
 
     cluster.run(&["cluster", "start", "--node", "3"]);
@@ -246,6 +247,7 @@ fn no_turn_of_a_vat_without_a_leader_is_shown_as_committed() {
     stop_and_copy_directories(&cluster, &[2, 3], "copy", "data");
     ["2", "3"].iter().for_each(|node| drop(cluster.run(&["cluster", "start", "--node", node])));
     wait_until(|| cluster.try_run(&["node", "accept-rollback", "--without", "1"]).status.success());
+    cluster.run(&["cluster", "open"]);
     cluster.run(&["cluster", "stop"]);
     cluster.run(&["cluster", "start", "--node", "1"]);
     cluster.allow_node_salvage(1, &[]);

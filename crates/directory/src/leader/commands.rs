@@ -33,6 +33,8 @@ const MAX_TIMELINE_COUNT: u32 = 10_000_000;
 const MAX_GRANT_PAUSE: Duration = Duration::from_secs(2);
 /// That of the row with the counter that [`Command::AdvanceSearchEpoch`] raises.
 const SEARCH_EPOCH_KEY: &[u8] = b"e";
+/// Precedes the id of each executed [`Command::CloseCluster`] in the key of a row.
+const CLOSING_KEY_PREFIX: &[u8] = b"c";
 pub(super) const RECOVERING_MAJORITY_MESSAGE: &str = "most of its nodes would be on replaced disks that still lack \
     replicas; repeat this when `vatline status` lists no lost or under-replicated timelines";
 
@@ -60,6 +62,13 @@ impl Leader {
         match command {
             Command::Synchronize => {}
             Command::OpenCluster => self.map.set_closed(false),
+            Command::CloseCluster(id) => {
+                let key = vatline_model::Key::from(&[CLOSING_KEY_PREFIX, &id.to_be_bytes()].concat()[..]);
+                if timelines.read_row(TimelineId::DIRECTORY, &key).is_empty() {
+                    timelines.write_row(TimelineId::DIRECTORY, key, Row::from_value(&[1]));
+                    self.map.set_closed(true);
+                }
+            }
             Command::RaiseClusterVersion(version) => self.map.raise_cluster_version(version),
             Command::RegisterDisk { incarnation, stored_first_covered_vat, has_kept_replicas } => {
                 register_disk(

@@ -27,6 +27,8 @@ use vatline_model::{
 
 use crate::{
     Event,
+    abandoned_deploy::AbandonedDeploy,
+    closing::Closing,
     context::Context,
     exchanges::{CALL_TIMEOUT, Exchanges},
     map::get_majority,
@@ -125,6 +127,8 @@ impl Operations {
         &mut self,
         context: &mut Context,
         exchanges: &mut Exchanges,
+        closing: &mut Closing,
+        abandoned_deploy: &AbandonedDeploy,
         (connection, request_id): (ConnectionId, u64),
         request: DirectoryRequest,
     ) {
@@ -152,6 +156,9 @@ impl Operations {
             DirectoryRequest::OpenCluster => {
                 let call = exchanges.start_call(context, Command::OpenCluster, CALL_TIMEOUT);
                 Operation::CommandWithStatus(call, Question::Status, Operation::Status)
+            }
+            DirectoryRequest::CloseCluster { id } => {
+                return respond(context, connection, request_id, Ok(encode_json(&closing.handle_request(id))));
             }
             DirectoryRequest::FinalizeUpgrade => {
                 let call = exchanges.start_call(context, Command::Synchronize, CONFIRMATION_TIMEOUT);
@@ -204,8 +211,12 @@ impl Operations {
             DirectoryRequest::DescribeMap => {
                 let members = context.map.members().filter(|membership| membership.state != MemberState::Removed);
                 let members = members.map(|membership| membership.member.clone()).collect();
-                let description =
-                    MapDescription { version: context.map.version().0, history: Some(context.history), members };
+                let description = MapDescription {
+                    version: context.map.version().0,
+                    history: Some(context.history),
+                    members,
+                    abandoned_deploy: abandoned_deploy.get_number(),
+                };
                 return respond(context, connection, request_id, Ok(encode_json(&description)));
             }
             DirectoryRequest::FindVatWithoutMajority { nodes, timelines } => {

@@ -401,6 +401,32 @@ fn emptied_disk_gets_a_vat_whose_move_to_it_was_rolled_back() {
 }
 
 #[test]
+fn node_is_closed_before_the_directory_has_a_leader_and_does_not_close_an_opened_cluster_again() {
+    let (mut cluster, nodes) = (Cluster::start(3, 1), [1, 2, 3].map(NodeId));
+    let is_closed = |cluster: &mut Cluster, node| {
+        vatline_model::Placement::is_cluster_closed(&cluster.get_process(node).directory) == Some(true)
+    };
+    cluster.wait_until_healthy(30 * SECOND);
+    crash_nodes(&mut cluster, &nodes);
+    for node in [nodes[0], nodes[2]] {
+        cluster.start_node(node);
+        let request_id = cluster.send_request(node, DirectoryRequest::CloseCluster { id: 7 });
+        assert!(!cluster.wait_for_reply::<bool>(request_id).unwrap());
+        cluster.run_for(SECOND);
+        cluster.crash_node(node);
+    }
+    cluster.start_node(nodes[0]);
+    assert!(is_closed(&mut cluster, nodes[0]));
+    cluster.start_node(nodes[1]);
+    cluster.wait_until(30 * SECOND, |cluster| is_closed(cluster, nodes[1]));
+    cluster.ask::<serde_json::Value>(DirectoryRequest::OpenCluster).unwrap();
+    cluster.start_node(nodes[2]);
+    assert!(is_closed(&mut cluster, nodes[2]));
+    cluster.wait_until(30 * SECOND, |cluster| nodes.iter().all(|&node| !is_closed(cluster, node)));
+    assert!(!cluster.get_status().is_closed);
+}
+
+#[test]
 fn node_that_missed_a_rollback_discards_its_later_map() {
     for seed in 0..4 {
         let (mut cluster, nodes) = (Cluster::start(3, seed), [1, 2, 3].map(NodeId));

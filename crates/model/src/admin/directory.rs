@@ -15,9 +15,9 @@ use crate::{
 pub const MAX_BUNDLE_BYTES: usize = 8 << 20;
 
 /// Explains [`ClusterStatus::is_closed`], and names the remedy.
-pub const CLOSED_CLUSTER_MESSAGE: &str = "the cluster is closed, because its restore has undone every revocation after \
-    the backup. It refuses tokens, and holds messages and timers. Repeat those revocations with `vatline call --operator` \
-    or `vatline rotate token --revoke-stored`, and then run `vatline cluster open`";
+pub const CLOSED_CLUSTER_MESSAGE: &str = "the cluster is closed, because a restore or an accepted rollback has undone \
+    every revocation after the backup or the copies. It refuses tokens, and holds messages and timers. Repeat any such \
+    revocations with `vatline call --operator` or `vatline rotate token --revoke-stored`, and then run `vatline cluster open`";
 
 /// Explains [`ClusterStatus::lost_timelines`], and names the remedies.
 pub const LOST_TIMELINES_MESSAGE: &str = "the data directories of most replicas of a timeline are missing, damaged \
@@ -32,8 +32,11 @@ pub enum DirectoryRequest {
     Locate { timeline: TimelineId },
     /// Answered with a [`ClusterStatus`].
     GetStatus,
-    /// Ends [`ClusterStatus::is_closed`] for good. Answered with a [`ClusterStatus`], whose reachable nodes have the change.
+    /// Ends [`ClusterStatus::is_closed`]. Answered with a [`ClusterStatus`], whose reachable nodes have the change.
     OpenCluster,
+    /// Closes the recipient at once, and the cluster as soon as the directory has a leader. `id` is random, and equal for all
+    /// recipients and repeats. Answered with whether the recipient's map has had the change.
+    CloseCluster { id: u64 },
     /// Answered with a [`DeployReply`] when every reachable node has the code. A request with the `id` of a stored or
     /// finally refused deploy is a repeat, and creates no version; so each deploy needs a new `id`, best a random one.
     /// It is refused as `overloaded` if `previous` is given and is not the latest version, which is 0 at first. So a copy that
@@ -314,6 +317,8 @@ pub struct MapDescription {
     pub history: Option<super::rollback::HistoryPosition>,
     /// Excludes removed nodes.
     pub members: Vec<Member>,
+    /// The node has missed an accepted rollback, and had this deploy, which the cluster's history is not known to have.
+    pub abandoned_deploy: Option<DeployNumber>,
 }
 
 /// What a backup needs from the directory.

@@ -147,6 +147,9 @@ pub struct TurnFilter {
     /// Inclusive bounds of [`RecordedTurn::timestamp`].
     pub since: Option<Timestamp>,
     pub until: Option<Timestamp>,
+    /// `since` bounds [`RecordedTurn::clock`] instead, which selects the same turns or more.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_since_clock: bool,
 }
 
 impl TurnFilter {
@@ -155,8 +158,9 @@ impl TurnFilter {
         Timestamp(self.since.map_or(0, |since| since.0 - since.0 % NANOSECONDS_PER_MILLISECOND))
     }
 
+    /// Returns false if no turn with a time from `earliest` to `latest` is selected.
     pub fn overlaps_period(&self, earliest: Timestamp, latest: Timestamp) -> bool {
-        self.get_since() <= latest && self.until.is_none_or(|until| earliest <= until)
+        (self.is_since_clock || self.get_since() <= latest) && self.until.is_none_or(|until| earliest <= until)
     }
 }
 

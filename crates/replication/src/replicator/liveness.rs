@@ -69,8 +69,8 @@ impl Replicator {
         context.peers.get_or_insert(node, &mut context.rng).is_heartbeat_deferred = false;
         let peer = context.peers.get(node).expect("the peer was just inserted");
         self.liveness.heartbeat_count += 1;
-        let base_number =
-            if context.config.newest_version >= ClusterVersion::SECOND { SECOND_VERSION_HEARTBEAT_BASE } else { 0 };
+        let is_marked = context.config.newest_version >= ClusterVersion::SECOND && history != Default::default();
+        let base_number = if is_marked { SECOND_VERSION_HEARTBEAT_BASE } else { 0 };
         let heartbeat = Heartbeat {
             boot: self.boot_history.get_current_boot(),
             accepted_incarnations: self.disk.accepted_incarnations().to_vec(),

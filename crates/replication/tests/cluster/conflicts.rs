@@ -40,6 +40,14 @@ fn fork_cluster(
     cluster
 }
 
+/// Only such a cluster compares its replicas at cluster version 1.
+fn start_after_rollback() -> Cluster {
+    let mut cluster = start_idle_cluster(4, 2, |_| {});
+    cluster.accept_rollback();
+    cluster.run_for(ms(3_000));
+    cluster
+}
+
 pub fn list_diverged_replicas(cluster: &Cluster) -> Vec<(NodeId, TimelineId)> {
     let sets = cluster.replicators().map(|(node, replicator)| (node, replicator.list_diverged_timelines()));
     sets.flat_map(|(node, timelines)| Vec::from_iter(timelines.iter().map(|timeline| (node, timeline)))).collect()
@@ -80,13 +88,7 @@ fn diverged_replica_keeps_its_data_and_serves_nothing_until_a_move_replaces_it()
 
 #[test]
 fn diverged_replica_is_found_before_the_finalization_after_a_rollback_unless_it_runs_the_previous_release() {
-    let start = || {
-        let mut cluster = start_idle_cluster(4, 2, |_| {});
-        cluster.accept_rollback();
-        cluster.run_for(ms(3_000));
-        cluster
-    };
-    let mut cluster = fork_cluster(start, 20, 1, 10);
+    let mut cluster = fork_cluster(start_after_rollback, 20, 1, 10);
     cluster.get_machine(NODE_3).newest_version = ClusterVersion::FIRST;
     cluster.start_node(NODE_3);
     commit_steps(&mut cluster);
@@ -255,7 +257,7 @@ fn majority_moves_between_shards_beside_a_diverged_replica() {
 /// Returns a stopped cluster as after an `accept-rollback` of release 0.4.0. Node 4 has a history with later terms, in which
 /// the timeline has made `moves`. Nodes 1 and 2 have since acknowledged `step_count` steps, and have stopped at the last.
 fn start_cluster_with_later_member(moves: &[[u32; 3]], step_count: u64, forked_step_count: u64) -> Cluster {
-    let [mut cluster, mut fork] = [(); 2].map(|()| start_idle_cluster(4, 2, |_| {}));
+    let [mut cluster, mut fork] = [(); 2].map(|()| start_after_rollback());
     for (generation, ids) in (1..).zip(moves) {
         start_move(&mut fork, generation, ids);
         fork.run_for(ms(4_000));
@@ -323,6 +325,8 @@ fn later_member_of_the_same_history_gets_the_vote_of_a_replica_that_is_behind() 
         [(false, ClusterVersion::SECOND), (true, ClusterVersion::SECOND), (true, ClusterVersion::FIRST)]
     {
         let mut cluster = start_idle_cluster(4, 1, |_| {});
+        cluster.accept_rollback();
+        cluster.run_for(ms(3_000));
         cluster.kill_node(NODE_2);
         start_move(&mut cluster, 1, &[1, 2, 4]);
         cluster.run_for(ms(4_000));

@@ -6,7 +6,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, bail, ensure};
 use serde_json::{Value, json};
 use vatline_backup::{SalvageReport, search_partial_transactions};
 use vatline_client::Client;
@@ -14,12 +14,12 @@ use vatline_model::{
     DeployNumber, ErrorCode, NodeId, TimelineId,
     admin::{
         AdminRequest,
-        directory::{ClusterStatus, DirectoryRequest, MapDescription},
+        directory::{CLOSED_CLUSTER_MESSAGE, ClusterStatus, DirectoryRequest, MapDescription},
         rollback::{Acceptance, HistoryId},
     },
 };
 use vatline_replication::{DiskDescription, RollbackPlan};
-use vatline_server::Rotation;
+use vatline_server::{ClusterDirectory, Rotation};
 
 use crate::{
     commands::{
@@ -29,6 +29,7 @@ use crate::{
     },
     options::{ClusterOptions, ask_directory, ask_nodes, explain_error},
     output::{format_list, print_json, print_line},
+    revocations::may_have_revocations,
 };
 
 const STEP_TIMEOUT: Duration = Duration::from_secs(30);
@@ -39,7 +40,8 @@ const POLL_INTERVAL: Duration = Duration::from_millis(50);
 ///
 /// Each timeline continues from the most recent replica on the running nodes. Acknowledged commits that none of them has
 /// are lost for good. Nothing is lost if the data directories are the latest ones, as after a move or a change of owner.
-/// It changes nothing unless each waiting timeline can get a leader.
+/// It changes nothing unless each waiting timeline can get a leader. If the lost commits can include revocations, it closes the
+/// cluster until `vatline cluster open`.
 #[derive(clap::Args)]
 pub struct Arguments {
     /// Proceed without these unreachable nodes. Commits that only they have are lost, and they catch up when they return.
@@ -48,11 +50,15 @@ pub struct Arguments {
     /// Proceed although copies from different times leave transactions across vats partial, or may do so.
     #[arg(long = "accept-partial")]
     accepts_partial: bool,
+    /// Proceed although a node that has missed an earlier rollback has objects of a deploy which that rollback has abandoned.
+    #[arg(long = "accept-abandoned-deploy")]
+    accepts_abandoned_deploy: bool,
     #[command(flatten)]
     cluster: ClusterOptions,
 }
 
-pub async fn run(Arguments { omitted_node_ids, accepts_partial, cluster }: Arguments) -> anyhow::Result<()> {
+pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
+    let Arguments { omitted_node_ids, accepts_partial, accepts_abandoned_deploy, cluster } = arguments;
     let client = cluster.create_operator_client()?;
     let status = wait_for_common_map(&client).await?;
     let timelines = list_blocked_timelines(&status);
@@ -67,10 +73,13 @@ pub async fn run(Arguments { omitted_node_ids, accepts_partial, cluster }: Argum
          `--without {0}` to abandon any such commits",
         absent_nodes.iter().map(NodeId::to_string).collect::<Vec<_>>().join(",")
     );
-    let mut search_report = None;
+    let (mut search_report, mut is_closed) = (None, false);
     if !timelines.is_empty() {
         eprint!("{}", format_withheld_votes(&status));
         let mut plan = plan_rollback(&client, &status, &timelines).await?;
+        if !accepts_abandoned_deploy {
+            check_abandoned_deploys(&client, &status, &(&timelines - &plan.acceptance.diverged_timelines)).await?;
+        }
         // Only vats take part in transactions, and only after a deploy.
         let mut vats = timelines.iter().copied().filter(|timeline| *timeline != TimelineId::DIRECTORY);
         let is_mixed = vats.clone().any(|vat| plan.incomplete_timelines.contains(&vat));
@@ -81,20 +90,32 @@ pub async fn run(Arguments { omitted_node_ids, accepts_partial, cluster }: Argum
         }
         (reinstall_secrets(&cluster, &client, &list_reachable_hosts(&status)).await)
             .context("the rollback is not accepted, because it could undo a rotation; repeat the command")?;
+        let (closing_id, nodes) = (plan.acceptance.rollback.history.0, plan.acceptance.nodes.clone());
+        is_closed = !plan.is_unused_restore && may_have_revocations(&client, &cluster.directory).await?;
+        if is_closed {
+            request_closing(&client, closing_id, &nodes).await?;
+            eprintln!("warning: {CLOSED_CLUSTER_MESSAGE}");
+        }
         eprintln!(
             "Accepting these disks for timelines {}. Any acknowledged commit that no running node has is lost.",
             format_timelines(&timelines)
         );
         send_acceptance(&client, plan.acceptance).await?;
         wait_for_leaders(&client, &timelines).await?;
+        if is_closed {
+            wait_for_closing(&client, closing_id, &nodes).await?;
+        }
     }
-    (update_secret_recipients(&cluster, &client).await)
+    (readmit_drained_nodes(&cluster, &client).await)
         .context("a node whose drain the rollback has undone may get no secrets; repeat the command")?;
     match timelines.len() {
-        _ if cluster.is_json => {
-            print_json(&json!({"timelines": timelines, "absent_nodes": absent_nodes, "search": search_report}))
-        }
+        _ if cluster.is_json => print_json(
+            &json!({"timelines": timelines, "absent_nodes": absent_nodes, "search": search_report, "is_closed": is_closed}),
+        ),
         0 => print_line("No timeline waits for an untrusted disk, so nothing was changed."),
+        count if is_closed => print_line(format_args!(
+            "The rollback is accepted for {count} timeline(s), and the cluster is closed until `vatline cluster open`."
+        )),
         count => print_line(format_args!("The rollback is accepted, and {count} timeline(s) are available again.")),
     }
 }
@@ -109,9 +130,10 @@ fn list_blocked_timelines(status: &ClusterStatus) -> BTreeSet<TimelineId> {
     withheld.copied().filter(|timeline| status.unavailable_timelines.binary_search(timeline).is_ok()).collect()
 }
 
-/// A rollback can undo the drain of a node, from which the secrets of a later rotation are withheld.
-async fn update_secret_recipients(cluster: &ClusterOptions, client: &Client) -> anyhow::Result<()> {
-    if Rotation::load_stored(&cluster.directory)?.is_none() {
+/// A rollback can undo the drain of a node, which the cluster directory no longer lists, and from which the secrets of a later
+/// rotation are withheld.
+async fn readmit_drained_nodes(cluster: &ClusterOptions, client: &Client) -> anyhow::Result<()> {
+    if !ClusterDirectory::exists(&cluster.directory) {
         return Ok(());
     }
     let status = wait_for_common_map(client).await?;
@@ -119,8 +141,42 @@ async fn update_secret_recipients(cluster: &ClusterOptions, client: &Client) -> 
     if status.unavailable_timelines.contains(&TimelineId::DIRECTORY) {
         return Ok(());
     }
-    readmit_members(cluster, &Vec::from_iter(status.nodes.iter().map(|node| node.member.id)))?;
+    let members = Vec::from_iter(status.nodes.iter().map(|node| node.member.clone()));
+    ClusterDirectory::open(&cluster.directory)?.relist_nodes(&members)?;
+    if Rotation::load_stored(&cluster.directory)?.is_none() {
+        return Ok(());
+    }
+    readmit_members(cluster, &Vec::from_iter(members.iter().map(|member| member.id)))?;
     reinstall_secrets(cluster, client, &list_reachable_hosts(&status)).await
+}
+
+/// Returns true if the map of each of `nodes` has had the change.
+async fn request_closing(client: &Client, id: u64, nodes: &[NodeId]) -> anyhow::Result<bool> {
+    let requests = nodes.iter().map(|&node| (node, AdminRequest::Directory(DirectoryRequest::CloseCluster { id })));
+    let mut is_finished = true;
+    for (node, reply) in client.send_admin_requests::<bool>(requests).await {
+        is_finished &= (reply.map_err(explain_error))
+            .with_context(|| format!("node={node} has not closed the cluster; repeat the command"))?;
+    }
+    Ok(is_finished)
+}
+
+/// Afterwards `vatline cluster open` opens every node, unless the directory has no majority.
+async fn wait_for_closing(client: &Client, id: u64, nodes: &[NodeId]) -> anyhow::Result<()> {
+    let deadline = Instant::now() + STEP_TIMEOUT;
+    while !request_closing(client, id, nodes).await? {
+        let status: ClusterStatus = ask_directory(client, DirectoryRequest::GetStatus).await?;
+        if status.unavailable_timelines.contains(&TimelineId::DIRECTORY) {
+            break;
+        }
+        ensure!(
+            Instant::now() < deadline,
+            "the rollback is accepted, but the directory has not stored that the cluster is closed; run `vatline cluster open` \
+             only when `vatline status` says that it is closed"
+        );
+        tokio::time::sleep(POLL_INTERVAL).await;
+    }
+    Ok(())
 }
 
 fn list_reachable_hosts(status: &ClusterStatus) -> Vec<NodeId> {
@@ -181,6 +237,34 @@ async fn plan_rollback(
         format_timelines(&leaderless_timelines)
     );
     Ok(plan)
+}
+
+/// Fails if a vat of `timelines` can have objects that the code of another history has written.
+async fn check_abandoned_deploys(
+    client: &Client,
+    status: &ClusterStatus,
+    timelines: &BTreeSet<TimelineId>,
+) -> anyhow::Result<()> {
+    for node in &status.nodes {
+        let mut vats = &BTreeSet::from_iter(node.withheld_timelines.iter().copied()) & timelines;
+        vats.remove(&TimelineId::DIRECTORY);
+        let shards = node.iter_shards().filter(|_| !vats.is_empty());
+        let requests = shards.map(|shard| (shard, AdminRequest::Directory(DirectoryRequest::DescribeMap)));
+        for (shard, reply) in ask_nodes::<MapDescription>(client, requests).await {
+            let map =
+                reply.map_err(explain_error).with_context(|| format!("node={shard} has not described its map"))?;
+            if let Some(deploy) = map.abandoned_deploy {
+                bail!(
+                    "nothing was changed, because node={} ran deploy={deploy}, which an earlier rollback may have abandoned, on \
+                     timelines {}. The cluster's code takes their objects for its own wherever a class has the same version. If \
+                     both mean the same by each version, or you will repair those objects, add `--accept-abandoned-deploy`",
+                    node.member.id,
+                    format_timelines(&vats)
+                );
+            }
+        }
+    }
+    Ok(())
 }
 
 /// Lists the transactions that the rollback leaves partial, and fails if there can be any, unless `accepts_partial`.

@@ -124,7 +124,10 @@ impl Publisher {
                     "warning: cluster.json lacks node={node}, which has never run; repeat its `vatline node add` with \
                      --id {node}, or drain it"
                 ),
-                _ => bail!("cluster.json lacks node={node}: use the cluster directory in which that node was added"),
+                _ => bail!(
+                    "cluster.json lacks node={node}: use the cluster directory in which that node was added. \
+                     If a rollback has undone its drain, run `vatline node drain {node}` again"
+                ),
             }
         }
         let node_count = nodes.len();

@@ -60,6 +60,7 @@ pub async fn replace_tokens(arguments: ReplacementArguments) -> anyhow::Result<(
     }
     let mut references: Vec<_> = tokens.iter().map(|token| token.reference).collect();
     if revokes_stored {
+        crate::revocations::write_revocation_marker(&cluster.directory)?;
         for reference in &mut references {
             *reference = replace_reference(&publisher, cluster, *reference, revokes_facets).await?;
         }

@@ -239,6 +239,29 @@ fn a_node_whose_drain_a_rollback_has_undone_gets_the_later_rotations() {
 }
 
 #[test]
+fn a_rollback_that_undoes_a_drain_lists_the_node_again_and_one_that_undoes_a_revocation_closes_the_cluster() {
+    let (cluster, [old_token]) = start_savings(4);
+    cluster.run(&["cluster", "stop"]);
+    let copy_path = copy_directory(&cluster, &cluster.path.join("nodes"), "copy");
+    cluster.run(&["cluster", "start"]);
+    cluster.run(&["node", "drain", "4"]);
+    cluster.run(&["rotate", "token", "--revoke-stored", &old_token]);
+    cluster.run(&["cluster", "stop"]);
+    fs::remove_dir_all(cluster.path.join("nodes")).unwrap();
+    fs::rename(copy_path, cluster.path.join("nodes")).unwrap();
+    cluster.assert_failure(&["cluster", "start"], "vatline node accept-rollback");
+    cluster.run(&["node", "accept-rollback", "--accept-partial", "--without", "4"]);
+    cluster.assert_failure(&["call", &old_token, "withdraw", "1"], "the cluster is closed");
+
+    cluster.run(&["cluster", "start"]);
+    wait_until(|| cluster.run_json(&["status"])["under_replicated_timelines"] == json!([]));
+    let token = cluster.run(&["rotate", "token", "--revoke-stored", &old_token]);
+    cluster.run(&["cluster", "open"]);
+    cluster.assert_failure(&["call", &old_token, "withdraw", "1"], "reference_revoked");
+    assert_eq!(cluster.run(&["query", &token, "getBalance"]), "100");
+}
+
+#[test]
 fn a_retry_does_not_widen_a_revoked_facet_whose_id_looks_like_a_revision() {
     let (cluster, [sender, account]) = start_savings(1);
     // Release 0.2.0 gave one in 2^20 facets such an id. A revoked facet has no row.

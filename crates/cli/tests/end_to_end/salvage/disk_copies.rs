@@ -8,6 +8,7 @@ use vatline_client::parse_token;
 use super::{kill_nodes, query_salvaged_balance};
 use crate::{
     backup::restore_cluster,
+    disk_state::accept_and_open,
     harness::{TestCluster, wait_until},
 };
 
@@ -40,7 +41,7 @@ fn a_salvage_prefers_the_accepted_history_to_an_abandoned_one_with_higher_terms(
     }
     [1, 2].into_iter().for_each(|node| start_on_copy(&cluster, node));
     wait_until(|| cluster.run_json(&["status"])["lost_timelines"] != json!([]));
-    cluster.run(&["node", "accept-rollback", "--without", "3"]);
+    accept_and_open(&cluster, &["--without", "3"]);
     cluster.run(&["call", &account, "deposit", "7"]);
 
     kill_nodes(&cluster, &[1]);
@@ -61,7 +62,7 @@ fn an_accepted_copy_of_a_restored_node_that_has_run_briefly_founds_new_vats() {
     save_copy(&cluster, 1);
     start_on_copy(&cluster, 1);
     wait_until(|| cluster.run_json(&["status"])["lost_timelines"] != json!([]));
-    cluster.run(&["node", "accept-rollback"]);
+    accept_and_open(&cluster, &[]);
     cluster.open_account(2);
     cluster.run(&["cluster", "stop"]);
     cluster.run(&["cluster", "start"]);
