@@ -33,6 +33,8 @@ A mix like that of the script ran on seven nodes at a slowdown of 20, with 620 o
 Two kinds of refusal remain frequent in the traces. Reservations outside any stream cover hot rows, probably those of the queries that read all accounts.
 And a call that meets a branch of another stream on a hot row gets its reservation at once, and is refused again.
 
+The script itself had no trigger on debug builds, which do not sustain its load. With `RATE=200`, 5, 17 and 7% of the requests were slow or refused in its three periods, against 46, 35 and 27% without these fixes, in one run each.
+
 ## The strict fault tests
 
 Two runs of `history/strict_fault_tests` on a debug build, at a load average near 80, passed `mixed-rate` and failed the form `availability`: without the directory,

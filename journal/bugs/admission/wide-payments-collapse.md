@@ -32,7 +32,12 @@ Nine small machines in the simulator, with 100 payments a second and 500 in seco
 So no correction of the permits that we tried was enough. The choice by method was dropped, because it sends the calls of unrelated vats to a busy sequencer.
 Moving calls with hot rows to an older stream as well gained nothing.
 
-**Test.** `tests/wide_payments.rs` (simulator), on 5 and 24 nodes.
+**Test.** `tests/wide_payments.rs` (simulator), with two seeds each. The burst ends at 4 s. No real cluster was run.
+
+| Nodes | Last slow payment before the fix, s | After it | Never committed before | After |
+|---|---|---|---|---|
+| 5 | 8.6, 7.9 | 4.5, 4.3 | 0, 0 | 0, 0 |
+| 24 | 11.0, 11.0, which is the end of the run | 5.7, 4.8 | 7, 1 | 0, 0 |
 
 **Cost.** Such a retry adds an execution to the sequencer, and depends on it although it uses none of its objects. If that sequencer is lost, the call's objects stay locked
 until the stream is closed, like those of its other calls.

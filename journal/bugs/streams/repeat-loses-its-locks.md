@@ -1,4 +1,4 @@
-# Calls that were repeated after short timeouts made a hot object commit one call at a time
+# Calls that were repeated after short timeouts made a hot object commit one call at a time (partly open)
 
 An independent tester, a model, found it. Script: `open/recent/hot_object_stays_slow_with_short_timeouts`. It was a regression of [the repeat's age](repeat-loses-its-age.md).
 
@@ -47,7 +47,10 @@ Commits in the 8 s after a pause, as a share of those before it, with a timeout 
 
 Those 8 s include the return of the leadership. When a repeat still inherited one point for each attempt, the rate fell again in both seeds that we ran.
 
-**Test.** `calls_with_short_timeouts_regain_their_commit_rate_after_a_pause` (simulator).
+**Test.** `calls_with_short_timeouts_regain_their_commit_rate_after_a_pause` (simulator). It requires 60% over four seeds, which keep 74%, and 58% without the fix.
 
 **Cost.** A call that must commit alone gets there later: the longest of `call_keeps_its_age_through_repeats_after_timeouts` took 4.2 to 8.3 s in four seeds, against 4.2 to 5.5 s.
 A call whose hot rows are in two streams can make more attempts. By itself, this change raised the mean latency of [a mixed load](../admission/backlog-after-fault.md#in-the-simulator) from 0.69 to 0.99 s.
+
+**Still open.** The script still fails on a debug build on four busy cores: from 260 and 339 to 35 and 9 commits a second, against from 428 to 16 without this fix. A call takes about three times its timeout there, even before the pause.
+That collapse is not traced, and the simulator does not show it at slowdowns of 24 and 32. No optimized build with the fix was tried.
