@@ -181,6 +181,8 @@ pub enum Command {
     RaiseClusterVersion(ClusterVersion),
     /// `Deploy`, and later copies get the summary with their reply. It needs [`ClusterVersion::SECOND`].
     DeployAfterDryRun(Box<PlannedDeploy>, DryRunSummary),
+    /// Has an effect once for each id. Only the nodes that accept a rollback send it, and none of them runs release 0.4.0.
+    CloseCluster(u64),
 }
 
 /// It is stored only if `previous` is still the latest deploy, and the result of the search still holds.
@@ -298,8 +300,13 @@ pub enum Answer {
         /// `None` if the sender needs [`Question::StartDryRun`].
         report: Option<Box<DryRunReport>>,
     },
-    /// Replaces `Status` if the sender has diverged replicas, which only cluster version 2 detects. The set has their timelines.
-    DivergedStatus(Box<StatusAnswer>, TimelineSet),
+    /// Replaces `Status` unless both sets are empty, or the recipient may run release 0.4.0.
+    DivergedStatus {
+        status: Box<StatusAnswer>,
+        diverged: TimelineSet,
+        /// See [`vatline_replication::Replicator::list_isolated_timelines`].
+        isolated: TimelineSet,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
