@@ -19,6 +19,7 @@
 - [Quiet vats are refused in a burst of many others](admission/quiet-vats-refused-in-burst.md)
 - [Short waits for locks, or a distant second round, got most queries refused](admission/slow-rounds-shrink-query-windows.md)
 - [Calls that waited for a vat stopped the other calls of a hot object](admission/stream-window-held-by-waiting-calls.md)
+- [After a burst, wide payments kept conflicting with their own stream](admission/wide-payments-collapse.md)
 
 ## backup
 
@@ -73,6 +74,7 @@
 - [After a salvage, the participants of one attempt applied different decisions](backup/salvage-splits-decision.md)
 - [A salvage through a returned old node ignored the node that had every commit](backup/salvage-trusts-stale-map.md)
 - [Spares that never started made a salvage impossible](backup/salvage-with-unstarted-spares.md)
+- [The search for partial transactions began in the future after a clock had been ahead](backup/search-starts-at-wrong-time.md)
 - [A truncated list response of S3 failed a restore at once](backup/truncated-listing-is-not-repeated.md)
 - [A start without the volumes flagged intact disks as rolled back](backup/unmounted-volume-flags-rollback.md)
 - [`restore --until TIME` omitted acknowledged calls after a jump of the hybrid clock](backup/until-extrapolates-across-clock-jump.md)
@@ -361,6 +363,7 @@
 - [Disks that returned at the upgrade from 0.1.0 vouched for a vat of their replacements](disks/returned-disks-found-vat-again.md)
 - [A rollback to copies from different times left transactions partial, and listed none](disks/rollback-hides-partial-transactions.md)
 - [Accepted copies elected each other beside a later replica, or got no leader](disks/rollback-ignores-latest-replica.md)
+- [A second rollback reinstated a vat that an abandoned deploy had migrated](disks/rollback-reinstates-abandoned-deploy.md)
 - [`accept-rollback` took snapshots that were 50 ms apart for one moment, and listed no partial transaction](disks/rollback-takes-snapshots-for-one-moment.md)
 - [Three rollbacks passed an intact witness](disks/rollbacks-that-passed-the-witness.md)
 - [Partly open: a rolled-back block device loses commits while its witnesses are down](disks/rolled-back-device.md)
@@ -371,6 +374,7 @@
 - [On slow disks, healthy mirrors were replaced and healthy vats were reported as unavailable](disks/timeouts-ignore-sync-time.md)
 - [A truncated log passed as intact](disks/truncated-log.md)
 - [Two old copies from one stop lose commits](disks/two-old-copies.md)
+- [After a rollback had undone a drain, the cluster directory lacked that node](disks/undone-drain-leaves-node-unlisted.md)
 - [A disk that the accepted copies had never met returned as trusted](disks/unknown-disk-misses-rollback.md)
 - [After the upgrade from 0.1.0, replacement disks vouched for a lost vat](disks/upgrade-founds-lost-vat.md)
 - [A zeroed sector of the last log write lost a commit](disks/zeroed-log-sector.md)
@@ -509,6 +513,7 @@
 - [Replicas that disagreed on a committed entry kept serving](replication/diverged-replicas-serve.md)
 - [A clock that ran fast fired timers early while a third node was down](replication/drifting-clock-fires-timers-early.md)
 - [Three bugs of idle vats](replication/idle-vats.md)
+- [A replica of an abandoned history won elections at the upgrade, and overwrote acknowledged calls](replication/later-member-overwrites-commits.md)
 - [Calls timed out while a majority needed a snapshot](replication/majority-needs-snapshot.md)
 - [During a move, one failure domain held half or most of the voters](replication/move-gives-domain-a-majority.md)
 - [A cluster whose disks were all slow stopped committing](replication/slow-syncs.md)
@@ -591,6 +596,7 @@
 - [A restore accepted a key from before its backup](secrets/restore-accepts-older-key.md)
 - [After a restore, `replaceRef` returned the token of a revoked holder](secrets/restore-reissues-token.md)
 - [A default restore revived replaced tokens](secrets/restore-revives-tokens.md)
+- [An accepted rollback made revoked references work again](secrets/rollback-undoes-revocations.md)
 - [An accepted rollback revived a replaced token](secrets/rollback-undoes-rotation.md)
 - [Leads on rotations and salvages](secrets/rotation-and-salvage-leads.md)
 - [A rotation made `node add` deny a node that it had added](secrets/rotation-denies-added-node.md)
