@@ -294,7 +294,9 @@ impl Operations {
             exchanges.credential = running.credential;
             let outcome = match &mut running.operation {
                 Operation::Status(id) => exchanges.take_answers(context, timelines, *id).map(|answers| {
-                    let status = status::build_status(&context.map, &self.seeds, answers);
+                    let mut status = status::build_status(&context.map, &self.seeds, answers);
+                    // A rollback can undo the finalization in the map, but not on a disk that has stored it.
+                    status.cluster_version = status.cluster_version.max(context.active_version);
                     Ok(encode_json(&ClusterStatus { migration_state: context.get_migration_state(), ..status }))
                 }),
                 Operation::CommandWithStatus(id, question, create_operation) => {

@@ -162,3 +162,16 @@ fn timeline_is_under_replicated_until_a_restarted_replica_has_caught_up() {
     });
     assert_eq!(actual, expected);
 }
+
+/// A node that a rollback has omitted announces the version of the abandoned history, and its peers store that for good.
+#[test]
+fn the_status_has_the_active_version_although_the_map_has_an_earlier_one() {
+    let mut settings = vatline_directory::Settings::default();
+    settings.supported_versions.newest = ClusterVersion::FIRST;
+    let mut cluster = Cluster::start_with(3, 1, settings);
+    assert_eq!(cluster.get_status().cluster_version, ClusterVersion::FIRST);
+    for node in cluster.get_running_nodes() {
+        cluster.get_process(node).directory.set_active_version(ClusterVersion::SECOND);
+    }
+    assert_eq!(cluster.get_status().cluster_version, ClusterVersion::SECOND);
+}
