@@ -134,7 +134,6 @@ enum Action {
     RestoreDisk(NodeId, Vec<DataDirectory>),
     RestoreTwoCopies(Vec<(NodeId, Vec<DataDirectory>)>),
     ReturnCurrentDisks,
-    FinishDrain(NodeId),
 }
 
 pub struct FaultInjector {
@@ -144,12 +143,11 @@ pub struct FaultInjector {
     data_loss_node: Option<NodeId>,
     /// The disks that [`TwoOldCopies`] has taken away for a while.
     current_disks: Vec<(NodeId, Vec<DataDirectory>)>,
-    has_drained: bool,
 }
 
 impl FaultInjector {
     pub fn new(rng: SmallRng) -> Self {
-        Self { rng, actions: EventQueue::new(), data_loss_node: None, current_disks: Vec::new(), has_drained: false }
+        Self { rng, actions: EventQueue::new(), data_loss_node: None, current_disks: Vec::new() }
     }
 
     pub fn schedule_fault(&mut self, time: Duration, kind: FaultKind) {
@@ -188,7 +186,6 @@ impl FaultInjector {
                     self.schedule_end(time + Duration::from_secs(2), Action::ReturnCurrentDisks);
                 }
                 Action::ReturnCurrentDisks => self.return_current_disks(simulation),
-                Action::FinishDrain(node) => submit_directory_request(simulation, DirectoryRequest::DrainNode { node }),
             }
         }
         simulation.run_for(end_time.saturating_sub(simulation.time()))?;
@@ -337,13 +334,7 @@ impl FaultInjector {
                 let replicas = nodes.choose_multiple(rng, replica_count).copied().collect();
                 return submit_directory_request(simulation, DirectoryRequest::MoveTimeline { timeline, replicas });
             }
-            Drain if nodes.len() > 5 && !self.has_drained => {
-                self.has_drained = true;
-                for delay_ms in [250, 500, 1000, 2000, 4000, 8000] {
-                    self.actions.push(time + Duration::from_millis(delay_ms), Action::FinishDrain(node));
-                }
-                return submit_directory_request(simulation, DirectoryRequest::StartDrain { id: 1, nodes: vec![node] });
-            }
+            Drain if nodes.len() > 5 => return simulation.start_drain(node),
             Drain => return,
             AddNode if nodes.len() < 12 => {
                 node = cluster.add_machine();

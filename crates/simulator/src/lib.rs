@@ -10,6 +10,7 @@ pub mod application;
 pub mod checker;
 pub mod clients;
 pub mod cluster;
+mod drain;
 pub mod faults;
 pub mod migration;
 mod queue;

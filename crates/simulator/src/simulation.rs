@@ -18,6 +18,7 @@ use crate::{
     checker::{Promise, ReplicaDigests, Violation, ensure},
     clients::{Clients, Route, TaskId},
     cluster::{Cluster, ClusterOptions, EngineFactory, WALL_CLOCK_ORIGIN},
+    drain::Drain,
     workload::{Generator, Observation, ProgramId, Step, decode_payload},
 };
 
@@ -34,6 +35,7 @@ pub struct Simulation {
     pub(crate) digests: ReplicaDigests,
     /// The furthest that any wall clock has been ahead. A timer that was set on it is due that much later.
     pub(crate) max_wall_clock_origin: Duration,
+    pub(crate) drain: Option<Drain>,
 }
 
 impl Simulation {
@@ -61,6 +63,7 @@ impl Simulation {
             rng,
             digests: ReplicaDigests::default(),
             max_wall_clock_origin: WALL_CLOCK_ORIGIN,
+            drain: None,
         }
     }
 
@@ -106,6 +109,7 @@ impl Simulation {
             }
             if let Some(response) = self.cluster.step(deadline.min(self.clients.get_next_timeout())) {
                 self.clients.handle_response(self.cluster.time(), response)?;
+                self.advance_drain();
             }
             let event_count = self.cluster.event_count();
             ensure!(event_count < max_event_count, Promise::Progress, "event_count={event_count} at {:?}", self.time());
@@ -164,8 +168,12 @@ impl Simulation {
     }
 
     pub fn submit_admin(&mut self, route: Route, request: &AdminRequest) -> TaskId {
+        self.submit_admin_at(self.time(), route, request)
+    }
+
+    pub(crate) fn submit_admin_at(&mut self, time: Duration, route: Route, request: &AdminRequest) -> TaskId {
         let json = serde_json::to_string(request).expect("an admin request is serializable");
-        self.clients.submit_request(self.time(), route, RequestBody::Admin(json))
+        self.clients.submit_request(time, route, RequestBody::Admin(json))
     }
 
     pub fn request_admin<Reply: DeserializeOwned>(

@@ -32,11 +32,15 @@ const ENTRY_SOURCE: &str = "import { Persistent, getRef } from 'vatline';
       startVisits(jobId: string) { return startVisits(this, jobId); }
     }";
 
+/// The most messages that a job sends at once in one vat.
+const MAX_JOB_BATCH_SIZE: i64 = 64;
+
 pub fn run_effect_scenario(seed: u64) -> Result<Statistics, Violation> {
     let mut rng = SmallRng::seed_from_u64(seed);
     let (options, mut fault_kinds) = (draw_options(&mut rng), draw_fault_kinds(&mut rng));
     fault_kinds.retain(|&kind| kind != FaultKind::Deploy);
     tracing::info!(?options, ?fault_kinds, "scenario");
+    let can_job_fill_outbox = options.settings.transaction.max_outbox_messages <= MAX_JOB_BATCH_SIZE;
     let mut simulation = Simulation::with_engine(rng.random(), options, create_script_engine);
     let dispatchers = create_dispatchers(&mut simulation)?;
 
@@ -58,7 +62,7 @@ pub fn run_effect_scenario(seed: u64) -> Result<Statistics, Violation> {
     injector.run(&mut simulation, time)?;
     simulation.end_faults();
     for step in steps {
-        if let ResponseBody::Aborted { failure, .. } = simulation.wait_for_task(step, PROGRESS_TIMEOUT)? {
+        if let ResponseBody::Aborted { failure, .. } = wait_for_step(&mut simulation, step, can_job_fill_outbox)? {
             let is_expected = matches!(
                 failure.code,
                 ErrorCode::TimelineUnavailable | ErrorCode::Overloaded | ErrorCode::ErrorExpired
@@ -87,6 +91,27 @@ pub fn run_effect_scenario(seed: u64) -> Result<Statistics, Violation> {
         }
     }
     Ok(Statistics::collect(&simulation))
+}
+
+/// A job that fills the outbox of a vat keeps out each step that sends there, and the jobs of a seed can take over a minute.
+/// So with such a limit, the timeout starts again if at least a batch of messages was delivered within it.
+fn wait_for_step(
+    simulation: &mut Simulation,
+    step: TaskId,
+    can_job_fill_outbox: bool,
+) -> Result<ResponseBody, Violation> {
+    let count_deliveries = |Simulation { cluster, .. }: &Simulation| -> u64 {
+        let reports = cluster.list_nodes().filter_map(|node| cluster.get_report(node));
+        reports.map(|report| report.transactions.messages_delivered_total).sum()
+    };
+    loop {
+        let min_count = count_deliveries(simulation) + MAX_JOB_BATCH_SIZE as u64;
+        match simulation.wait_for_task(step, PROGRESS_TIMEOUT) {
+            Err(Violation { promise: Promise::Progress, .. })
+                if can_job_fill_outbox && count_deliveries(simulation) >= min_count => {}
+            result => return result,
+        }
+    }
 }
 
 fn create_dispatchers(simulation: &mut Simulation) -> Result<Vec<Token>, Violation> {

@@ -28,6 +28,7 @@ use crate::{
     faults::{
         FaultInjector, FaultKind, MAX_SHARD_COUNT, MEMBERSHIP_KINDS, draw_fault_kinds, draw_kinds_with_two_old_copies,
     },
+    workload::{clear_guesses, count_guesses},
 };
 
 /// Of 20 seeds, one takes a timeline's majority, one concentrates on membership, and the others draw their faults.
@@ -111,6 +112,7 @@ fn run_fault_scenario(seed: u64, selection: FaultSelection) -> Result<Statistics
     tracing::info!(?options, ?fault_kinds, "scenario");
     let round_trip = options.network_latency * 2 + options.max_sync_time;
     let is_first_version = options.settings.directory.supported_versions.newest == ClusterVersion::FIRST;
+    clear_guesses();
     let mut simulation = Simulation::new(rng.random(), options);
     simulation.cluster.membership_history = (selection == FaultSelection::Domains).then(Default::default);
     simulation.clients.abandon_probability = 0.1;
@@ -144,6 +146,10 @@ fn run_fault_scenario(seed: u64, selection: FaultSelection) -> Result<Statistics
     injector.run(&mut simulation, time)?;
     simulation.verify()?;
     let mut statistics = Statistics::collect(&simulation);
+    let guesses = count_guesses(&simulation.clients.history.records);
+    statistics.add_count("simulation.right_guesses", guesses.right_count);
+    statistics.add_count("simulation.wrong_guesses", guesses.wrong_count);
+    statistics.add_count("simulation.removed_nodes", simulation.has_removed_node().into());
     if let Some(history) = &simulation.cluster.membership_history {
         check_failure_domains(history, if is_first_version { DomainRisk::Outage } else { DomainRisk::None })?;
         let joint_count = history.memberships.values().filter(|membership| membership.is_joint).count() as u64;

@@ -9,6 +9,7 @@ use vatline_model::{
 };
 
 use super::{
+    guesses::record_execution,
     payload::{decode_payload, encode_payload},
     program::*,
 };
@@ -56,8 +57,12 @@ impl Engine for ProgramEngine {
             id: program.id,
             wall_time_ms: invocation.wall_time_ms,
             observations: Vec::new(),
+            can_guess: program.steps.contains(&Step::AllowGuesses),
+            has_guessed: false,
         };
-        match interpreter.run_program(&program, invocation) {
+        let result = interpreter.run_program(&program, invocation);
+        record_execution(program.id, interpreter.has_guessed && result.is_ok(), &interpreter.observations);
+        match result {
             Ok(()) if program.is_result_omitted => Execution::Returned(Bytes::from_static(ENCODED_UNDEFINED)),
             Ok(()) => Execution::Returned(encode_payload(&interpreter.observations)),
             Err(Stop::Incomplete) => Execution::Incomplete,
@@ -101,6 +106,8 @@ struct Interpreter<'a> {
     id: ProgramId,
     wall_time_ms: u64,
     observations: Vec<Observation>,
+    can_guess: bool,
+    has_guessed: bool,
 }
 
 impl Interpreter<'_> {
@@ -133,14 +140,29 @@ impl Interpreter<'_> {
             Step::Audit(fields) => fields,
             _ => &[],
         };
-        fields.iter().for_each(|field| self.turn.prefetch_row(&get_object_row(field.object)));
+        for field in fields {
+            let row = self.declare_object(field.object);
+            self.turn.prefetch_row(&row);
+        }
+    }
+
+    /// Returns the row of `object`, which the turn may now have guessed.
+    fn declare_object(&mut self, object: ObjectAddress) -> RowAddress {
+        let row = get_object_row(object);
+        if self.can_guess {
+            let is_missing = self.turn.peek_row(&row).is_none();
+            self.turn.declare_object(&row, get_target(object.timeline).class);
+            self.has_guessed |= is_missing && self.turn.peek_row(&row).is_some();
+        }
+        row
     }
 
     fn run_step(&mut self, step: &Step) -> Result<(), Stop> {
         match *step {
             Step::Read(field) => drop(self.observe_register(field)?),
             Step::ReadObject { object, field_count } => {
-                let row = self.fetch(|turn| turn.read_row(&get_object_row(object)))?;
+                let address = self.declare_object(object);
+                let row = self.fetch(|turn| turn.read_row(&address))?;
                 for index in 0..field_count {
                     let value = decode_register(row.get_column(&[REGISTER_COLUMN, index]));
                     self.observations.push(Observation::Read { field: Field { object, index }, value });
@@ -205,7 +227,8 @@ impl Interpreter<'_> {
                         self.turn.write_cell(&row, b"", Some(CellValue::copy_from_slice(b"present")));
                     }
                     Set::Bits(field) => {
-                        self.add_unbounded(&get_object_row(field.object), &[BITS_COLUMN, field.index], 1 << element);
+                        let row = self.declare_object(field.object);
+                        self.add_unbounded(&row, &[BITS_COLUMN, field.index], 1 << element);
                     }
                 }
                 self.observations.push(Observation::Inserted { set, element });
@@ -276,7 +299,7 @@ impl Interpreter<'_> {
             Step::CallMethodOf(deploy) if deploy > self.engine.deploy => {
                 return Err(Stop::Failed(ErrorCode::MethodNotAllowed));
             }
-            Step::CallMethodOf(_) | Step::CopyRecord(_) | Step::Prefetch(_) => {}
+            Step::CallMethodOf(_) | Step::CopyRecord(_) | Step::Prefetch(_) | Step::AllowGuesses => {}
             Step::ListUpgrade(ref upgrade) => self.turn.list_upgrade(encode_payload(upgrade)),
             Step::RequireUpgrades(ref upgrades) => {
                 let arguments: Vec<_> = upgrades.iter().map(encode_payload).collect();
@@ -300,7 +323,8 @@ impl Interpreter<'_> {
     }
 
     fn read_field(&mut self, field: Field, column_kind: u8) -> Result<Option<CellValue>, Stop> {
-        self.fetch(|turn| turn.read_cell(&get_object_row(field.object), &[column_kind, field.index]))
+        let row = self.declare_object(field.object);
+        self.fetch(|turn| turn.read_cell(&row, &[column_kind, field.index]))
     }
 
     fn observe_register(&mut self, field: Field) -> Result<Register, Stop> {
@@ -319,7 +343,7 @@ impl Interpreter<'_> {
     }
 
     fn add_bounded(&mut self, field: Field, delta: i64) -> Result<(), Stop> {
-        let (row, bounds) = (get_object_row(field.object), Bounds { min: -BALANCE_LIMIT, max: BALANCE_LIMIT });
+        let (row, bounds) = (self.declare_object(field.object), Bounds { min: -BALANCE_LIMIT, max: BALANCE_LIMIT });
         let is_in_bounds =
             self.fetch(|turn| match turn.add_to_cell(&row, &[COUNTER_COLUMN, field.index], delta, Some(bounds)) {
                 Ok(()) => Ok(true),

@@ -187,7 +187,9 @@ impl Generator {
             }
         };
         let steps = (0..step_count).map(draw_step).collect();
-        Program { is_prefetching: self.rng.random_bool(0.7), ..self.create_program(steps) }
+        let mut program = Program { is_prefetching: self.rng.random_bool(0.7), ..self.create_program(steps) };
+        program.steps.extend((!program.id.0.is_multiple_of(4)).then_some(Step::AllowGuesses));
+        program
     }
 
     fn draw_kind(&mut self, weights: &[(StepKind, u32)]) -> StepKind {

@@ -165,6 +165,8 @@ pub enum Step {
     RequireUpgrades(Vec<Program>),
     /// Announces an upgrade that a later [`Self::RequireUpgrades`] has.
     ListUpgrade(Program),
+    /// Has all steps of its program declare their objects, as the script engine does, so that the executor may guess rows.
+    AllowGuesses,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
