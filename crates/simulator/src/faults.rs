@@ -16,9 +16,9 @@ use vatline_model::{
 
 use crate::{
     Simulation,
-    checker::Violation,
+    checker::{Promise, Violation, ensure},
     clients::Route,
-    cluster::{Crash, DataDirectory, Noise, WALL_CLOCK_ORIGIN, get_member},
+    cluster::{Cluster, Crash, DataDirectory, Noise, WALL_CLOCK_ORIGIN, get_member},
     draw_duration,
     queue::EventQueue,
     simulation::get_deploy_request,
@@ -136,13 +136,20 @@ enum Action {
     ReturnCurrentDisks,
 }
 
+struct CurrentDisk {
+    node: NodeId,
+    disk: Vec<DataDirectory>,
+    /// That of the node's machine when it got the copy.
+    start_count: u32,
+}
+
 pub struct FaultInjector {
     rng: SmallRng,
     actions: EventQueue<Action>,
     /// The one node that may lose its data.
     data_loss_node: Option<NodeId>,
     /// The disks that [`TwoOldCopies`] has taken away for a while.
-    current_disks: Vec<(NodeId, Vec<DataDirectory>)>,
+    current_disks: Vec<CurrentDisk>,
 }
 
 impl FaultInjector {
@@ -154,7 +161,7 @@ impl FaultInjector {
         self.actions.push(time, Action::Inject(kind));
     }
 
-    /// Runs `simulation` until `end_time`. Faults that are active then stay active, except [`TwoOldCopies`].
+    /// Runs `simulation` until `end_time`. Faults that are active then stay active, unless they keep [`TwoOldCopies`] from ending.
     pub fn run(&mut self, simulation: &mut Simulation, end_time: Duration) -> Result<(), Violation> {
         while let Some((time, action)) = self.actions.pop_until(end_time) {
             simulation.run_for(time.saturating_sub(simulation.time()))?;
@@ -180,30 +187,55 @@ impl FaultInjector {
                     for (node, copy) in copies {
                         tracing::info!(?time, %node, "restore one of two old copies");
                         cluster.crash_node(node, Crash::Process);
-                        self.current_disks.push((node, cluster.replace_disk(node, copy)));
+                        let (disk, start_count) = (cluster.replace_disk(node, copy), cluster.get_start_count(node));
+                        self.current_disks.push(CurrentDisk { node, disk, start_count });
                         self.schedule_end(time, Action::HealNode(node));
                     }
                     self.schedule_end(time + Duration::from_secs(2), Action::ReturnCurrentDisks);
                 }
-                Action::ReturnCurrentDisks => self.return_current_disks(simulation),
+                Action::ReturnCurrentDisks if self.return_current_disks(cluster) => {}
+                Action::ReturnCurrentDisks => self.schedule_end(time, Action::ReturnCurrentDisks),
             }
         }
         simulation.run_for(end_time.saturating_sub(simulation.time()))?;
-        self.return_current_disks(simulation);
+        if !self.return_current_disks(&mut simulation.cluster) {
+            simulation.end_faults();
+            simulation.retry_check(|simulation| {
+                let has_returned = self.return_current_disks(&mut simulation.cluster);
+                ensure!(has_returned, Promise::Progress, "a timeline with a trusted majority is not repaired");
+                Ok(())
+            })?;
+        }
         Ok(())
     }
 
-    /// A return discards the replicas that the node has received on its copy. While the other node is down, a new vat can have
-    /// been founded on those and on that node's current disk, so that one must not be lost too.
-    fn return_current_disks(&mut self, Simulation { cluster, .. }: &mut Simulation) {
-        for (index, (node, disk)) in self.current_disks.drain(..).rev().enumerate() {
-            if index == 0 || !cluster.get_machine(node).is_running() {
-                tracing::info!(%node, "return the current disk");
-                cluster.crash_node(node, Crash::Process);
-                cluster.replace_disk(node, disk);
-                cluster.heal_node(node);
-            }
+    /// Returns how many of `current_disks`, from the last, can be put back now without the loss of a majority.
+    ///
+    /// A return discards the replicas that the node has received on its copy. If both nodes have run on their copies, only one
+    /// returns, and only when the other has a replica again of each timeline that they share.
+    fn count_returnable_disks(&self, cluster: &Cluster) -> Option<usize> {
+        let [kept, returned] = &self.current_disks[..] else { return Some(0) };
+        if self.current_disks.iter().any(|disk| cluster.get_start_count(disk.node) == disk.start_count) {
+            return Some(2);
         }
+        let other = cluster.get_node(kept.node)?.replicator();
+        let mut shared = (cluster.get_node(returned.node)?.replicator().replicas())
+            .filter(|status| status.is_voter && status.membership.voters().any(|node| node == kept.node));
+        shared
+            .all(|status| other.get_replica_status(status.timeline).is_some_and(|status| status.is_voter))
+            .then_some(1)
+    }
+
+    /// Returns false if that must wait.
+    fn return_current_disks(&mut self, cluster: &mut Cluster) -> bool {
+        let Some(count) = self.count_returnable_disks(cluster) else { return false };
+        for CurrentDisk { node, disk, .. } in self.current_disks.drain(..).rev().take(count) {
+            tracing::info!(%node, "return the current disk");
+            cluster.crash_node(node, Crash::Process);
+            cluster.replace_disk(node, disk);
+            cluster.heal_node(node);
+        }
+        true
     }
 
     /// Crashes nodes while they found the cluster, and may give one an empty disk.

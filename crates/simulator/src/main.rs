@@ -16,7 +16,7 @@ use clap::Parser;
 use tracing::level_filters::LevelFilter;
 use vatline_simulator::scenario::{
     PeakOptions, Statistics, run_domain_scenario, run_effect_scenario, run_live_query_scenario, run_migration_scenario,
-    run_peak_scenario, run_scale_scenario, run_seed, run_shard_scenario,
+    run_peak_scenario, run_scale_scenario, run_seed, run_shard_scenario, run_two_old_copies_scenario,
 };
 
 /// Runs Vatline's production protocol code under simulated faults, and checks every promise.
@@ -52,6 +52,9 @@ struct Arguments {
     /// Move timelines between hosts in failure domains, and check each membership.
     #[arg(long = "domains")]
     has_domains: bool,
+    /// Return two nodes to copies of their disks, as the only loss of data.
+    #[arg(long = "two-old-copies")]
+    has_two_old_copies: bool,
     /// Add live queries to the workload.
     #[arg(long = "live-queries", conflicts_with_all = ["scale", "has_migrations"])]
     has_live_queries: bool,
@@ -101,6 +104,7 @@ fn main() -> ExitCode {
                 }),
                 (None, None) if arguments.has_shards => run_shard_scenario(seed),
                 (None, None) if arguments.has_domains => run_domain_scenario(seed),
+                (None, None) if arguments.has_two_old_copies => run_two_old_copies_scenario(seed),
                 (None, None) if arguments.has_migrations => run_migration_scenario(seed),
                 (None, None) if arguments.has_live_queries => run_live_query_scenario(seed),
                 (None, None) if arguments.has_effects => run_effect_scenario(seed),

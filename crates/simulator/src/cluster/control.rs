@@ -44,6 +44,10 @@ impl Cluster {
             .collect()
     }
 
+    pub fn get_start_count(&self, node: NodeId) -> u32 {
+        self.machines[node].start_count
+    }
+
     /// The node stays down if its disk has a fault that prevents recovery.
     pub fn start_node(&mut self, node: NodeId) {
         self.list_shards(node).for_each(|shard| self.start_shard(shard));

@@ -57,6 +57,26 @@ fn scans_and_inserts_into_each_others_gaps_see_no_phantom() {
     );
 }
 
+/// The second call has released its locks when the first prepares, so only the validation of the range shows its row.
+#[test]
+fn insert_that_commits_between_a_scan_and_its_prepare_is_no_phantom() {
+    let create_steps = |scanned, written| {
+        let scan = Step::Scan { timeline: scanned, start: 0, end: 10, limit: 5, is_reverse: false, is_removing: false };
+        vec![scan, Step::Insert { set: Set::Rows(written), element: 3 }]
+    };
+    sweep_frames(
+        |simulation| simulation.submit_call(C, create_steps(A, B)),
+        |simulation, _| {
+            let executor = simulation.clients.get_leader_hint(C).unwrap();
+            simulation.cluster.set_paused(executor, true);
+            simulation.submit_call(A, create_steps(B, A));
+            simulation.run_for(Duration::from_millis(50))?;
+            simulation.cluster.set_paused(executor, false);
+            Ok(())
+        },
+    );
+}
+
 #[test]
 fn escrow_admits_exactly_the_withdrawals_that_the_balance_covers() -> TestResult {
     let mut simulation = start_cluster()?;

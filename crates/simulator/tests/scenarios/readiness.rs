@@ -110,6 +110,16 @@ fn the_replaced_disks_of_a_lost_timeline_stay_unready() -> TestResult {
     Ok(())
 }
 
+/// Returns true if a move of `timeline` to other hosts has ended. The directory moves spare vats off a stopped node.
+fn has_moved_off(simulation: &Simulation, shard: NodeId, timeline: TimelineId) -> bool {
+    let cluster = &simulation.cluster;
+    let nodes =
+        cluster.list_nodes().flat_map(|host| cluster.list_shards(host)).filter_map(|other| cluster.get_node(other));
+    nodes
+        .filter_map(|node| node.replicator().get_replica_status(timeline))
+        .any(|status| status.is_settled && status.membership.voters().all(|voter| voter.host() != shard.host()))
+}
+
 /// Stops the next node in the event in which the previous one becomes ready.
 fn run_rollout(seed: u64) -> TestResult {
     let mut rng = SmallRng::seed_from_u64(seed);
@@ -153,7 +163,10 @@ fn run_rollout(seed: u64) -> TestResult {
         wait_until_ready(&mut simulation, node)?;
         for (shard, timeline, expected_count) in expected_counts {
             let turn_count = count_turns(&simulation, shard, timeline);
-            assert!(turn_count >= expected_count, "shard={shard} timeline={timeline} {turn_count:?}");
+            assert!(
+                turn_count >= expected_count || has_moved_off(&simulation, shard, timeline),
+                "shard={shard} timeline={timeline} {turn_count:?}"
+            );
         }
     }
     simulation.verify()
