@@ -110,7 +110,7 @@ fn the_replaced_disks_of_a_lost_timeline_stay_unready() -> TestResult {
     Ok(())
 }
 
-/// Returns true if a move of `timeline` to other hosts has ended. The directory moves spare vats off a stopped node.
+/// Returns true if a move of `timeline` to other hosts has ended.
 fn has_moved_off(simulation: &Simulation, shard: NodeId, timeline: TimelineId) -> bool {
     let cluster = &simulation.cluster;
     let nodes =
