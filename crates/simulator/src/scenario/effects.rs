@@ -62,7 +62,10 @@ pub fn run_effect_scenario(seed: u64) -> Result<Statistics, Violation> {
     injector.run(&mut simulation, time)?;
     simulation.end_faults();
     for step in steps {
-        if let ResponseBody::Aborted { failure, .. } = wait_for_step(&mut simulation, step, can_job_fill_outbox)? {
+        let wait = |simulation: &mut Simulation| simulation.wait_for_task(step, PROGRESS_TIMEOUT);
+        // A full outbox refuses each step that sends to it.
+        let response = if can_job_fill_outbox { wait_for_jobs(&mut simulation, wait)? } else { wait(&mut simulation)? };
+        if let ResponseBody::Aborted { failure, .. } = response {
             let is_expected = matches!(
                 failure.code,
                 ErrorCode::TimelineUnavailable | ErrorCode::Overloaded | ErrorCode::ErrorExpired
@@ -82,33 +85,32 @@ pub fn run_effect_scenario(seed: u64) -> Result<Statistics, Violation> {
     for _ in 0..2 {
         simulation.run_for(Duration::from_secs(2))?;
         for &dispatcher in &dispatchers {
-            simulation.retry_check(|simulation| {
+            let check_events = |simulation: &mut Simulation| {
                 while commit_call(simulation, dispatcher, "workOnTasks", &[1.into()])?.as_i64() > Some(0) {}
                 let violations = commit_call(simulation, dispatcher, "listViolations", &[])?;
                 ensure!(violations.as_array() == Some(&[]), Promise::Progress, "events={}", violations.to_json());
                 Ok(())
-            })?;
+            };
+            wait_for_jobs(&mut simulation, |simulation| simulation.retry_check(check_events))?;
         }
     }
     Ok(Statistics::collect(&simulation))
 }
 
-/// A job that fills the outbox of a vat keeps out each step that sends there, and the jobs of a seed can take over a minute.
-/// So with such a limit, the timeout starts again if at least a batch of messages was delivered within it.
-fn wait_for_step(
+/// Repeats `wait` after its timeout if at least a batch of messages was delivered meanwhile. Each seed can start 24 jobs, whose
+/// visits take over a minute if the settings move each to the background lane.
+fn wait_for_jobs<T>(
     simulation: &mut Simulation,
-    step: TaskId,
-    can_job_fill_outbox: bool,
-) -> Result<ResponseBody, Violation> {
+    mut wait: impl FnMut(&mut Simulation) -> Result<T, Violation>,
+) -> Result<T, Violation> {
     let count_deliveries = |Simulation { cluster, .. }: &Simulation| -> u64 {
         let reports = cluster.list_nodes().filter_map(|node| cluster.get_report(node));
         reports.map(|report| report.transactions.messages_delivered_total).sum()
     };
     loop {
         let min_count = count_deliveries(simulation) + MAX_JOB_BATCH_SIZE as u64;
-        match simulation.wait_for_task(step, PROGRESS_TIMEOUT) {
-            Err(Violation { promise: Promise::Progress, .. })
-                if can_job_fill_outbox && count_deliveries(simulation) >= min_count => {}
+        match wait(simulation) {
+            Err(Violation { promise: Promise::Progress, .. }) if count_deliveries(simulation) >= min_count => {}
             result => return result,
         }
     }
