@@ -2,15 +2,16 @@
 
 use std::time::Duration;
 
-use vatline_model::{TimelineId, client::ResponseBody};
+use vatline_model::{NodeId, TimelineId, client::ResponseBody};
 use vatline_simulator::{
     Simulation,
+    checker::Violation,
     clients::TaskId,
-    cluster::Crash,
+    cluster::{ClusterOptions, Crash},
     workload::{Observation, Set, Step, decode_payload},
 };
 
-use crate::{streams::*, support::*};
+use crate::{stream_faults::SECOND, streams::*, support::*};
 
 fn schedule_call(simulation: &mut Simulation, delay: Duration, root: TimelineId, steps: Vec<Step>) -> TaskId {
     let mut program = simulation.generator.create_program(steps);
@@ -173,4 +174,57 @@ fn query_that_reaches_busy_nodes_after_their_history_has_expired_restarts_only_o
     assert!(matches!(body, ResponseBody::QueryResult(_)), "response={body:?}");
     assert_eq!(sum_reports(&simulation, None, |report| report.background_executions_total), 2);
     simulation.verify()
+}
+
+/// Returns how long a call on `A` and `B` takes, while each of its two cells is locked again and again by calls that wait for a
+/// slow disk, in turns.
+fn measure_call_between_slow_calls(
+    lease: Duration,
+    sync_delay: Duration,
+    start_delay: Duration,
+) -> Result<Duration, Violation> {
+    const D: TimelineId = TimelineId(4);
+    let mut options = ClusterOptions::new(18);
+    options.settings.transaction.reservation_timeout = lease;
+    let mut simulation = Simulation::new(1, options);
+    simulation.deploy(4)?;
+    simulation.run_for(SECOND)?;
+    for (timeline, first_id) in [(A, 1), (B, 4), (C, 7), (D, 10)] {
+        simulation.move_timeline(timeline, &[0, 1, 2].map(|offset| NodeId(first_id + offset)))?;
+    }
+    simulation.run_for(2 * SECOND)?;
+    (7..=12).for_each(|id| simulation.cluster.get_machine(NodeId(id)).sync_delay = sync_delay);
+    let submit_slow_call = |simulation: &mut Simulation, client_index: usize, delay| {
+        let (root, slow_timeline) = [(A, C), (B, D)][client_index % 2];
+        schedule_call(simulation, delay, root, vec![append(root, 0), Step::CopyRecord(slow_timeline)])
+    };
+    let mut slow_tasks = [0, 1, 2, 3].map(|index| submit_slow_call(&mut simulation, index, sync_delay * index as u32));
+    let task = schedule_call(&mut simulation, start_delay, A, vec![append(A, 0), append(B, 0)]);
+    let start_time = simulation.time() + start_delay;
+    while simulation.clients.get_task(task).result.is_none() && simulation.time() < start_time + 3 * TIMEOUT {
+        simulation.run_for(5 * MILLISECOND)?;
+        for (client_index, slow_task) in slow_tasks.iter_mut().enumerate() {
+            if simulation.clients.get_task(*slow_task).result.is_some() {
+                *slow_task = submit_slow_call(&mut simulation, client_index, Duration::ZERO);
+            }
+        }
+    }
+    let duration = simulation.time() - start_time;
+    (7..=12).for_each(|id| simulation.cluster.get_machine(NodeId(id)).sync_delay = Duration::ZERO);
+    expect_commit(&mut simulation, task)?;
+    simulation.verify()?;
+    Ok(duration)
+}
+
+/// The reservation of one cell must outlast the wait for the other.
+#[test]
+fn call_commits_while_slow_calls_lock_its_two_cells_in_turns() -> TestResult {
+    for (lease_ms, sync_ms) in [(500, 300), (50, 300), (50, 400)] {
+        for start_ms in [3000, 3300, 3600] {
+            let [lease, sync_delay, start_delay] = [lease_ms, sync_ms, start_ms].map(Duration::from_millis);
+            let duration = measure_call_between_slow_calls(lease, sync_delay, start_delay)?;
+            assert!(duration < TIMEOUT, "lease={lease:?} sync_delay={sync_delay:?} duration={duration:?}");
+        }
+    }
+    Ok(())
 }

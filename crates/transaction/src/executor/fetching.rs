@@ -177,6 +177,9 @@ impl Executor {
         if let Some(timeline) = round.poll(context.services, context.host) {
             return self.wait_for_timeline(context, transaction, timeline);
         }
+        if transaction.is_starving(context, &round) {
+            return self.renew_expired_round(context, transaction);
+        }
         take_spare_vats(context.host, &mut transaction, &mut round);
         let is_late =
             transaction.reads.has_vat_timeout || context.host.now.monotonic > round.started_at + SPARE_VAT_TIMEOUT;

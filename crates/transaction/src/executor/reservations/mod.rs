@@ -32,6 +32,8 @@ pub(super) struct Reservations {
     has_renewal_timer: bool,
     /// Until then, they are renewed also while the transaction waits.
     extension_end: Duration,
+    /// See [`Executor::renew_expired_round`].
+    has_expired: bool,
 }
 
 impl Reservations {
@@ -90,8 +92,9 @@ impl Executor {
         transaction.reads.invalidate();
         transaction.job.mark_stale();
         let is_background = transaction.lane == Lane::Background;
+        let needs_extension = is_background || transaction.reservations.has_expired;
         let is_long =
-            transaction.reads.get_active_snapshot().map_or(is_background, |read| read.is_holding_reservations());
+            transaction.reads.get_active_snapshot().map_or(needs_extension, |read| read.is_holding_reservations());
         let extension = if is_long { transaction.extend_reservations(context) } else { Duration::ZERO };
         let (call, can_join_stream) = (transaction.as_call(), transaction.can_join_stream());
         // Unrelated objects share a channel, and must not wait for a long execution. See `retry_commit`.

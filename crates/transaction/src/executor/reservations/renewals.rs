@@ -1,11 +1,15 @@
-//! Renews the reservations of a long execution. Each lease is short, so they end soon after its node fails.
+//! Renews the reservations of a long execution, and of a call whose waits outlast them. Each lease is short, so they end
+//! soon after its node fails.
 
 use std::time::Duration;
+
+use vatline_model::Lane;
 
 use super::{Executor, Transaction};
 use crate::{
     context::Context,
-    executor::Phase,
+    executor::{Phase, round::Round},
+    router::Health,
     timers::Timer,
     wire::{Request, TaskId},
 };
@@ -16,6 +20,18 @@ const MAX_RESERVATION_EXTENSION: Duration = Duration::from_secs(10);
 const LEASE_EXTENSION: Duration = Duration::from_millis(1500);
 
 impl Transaction {
+    /// Returns true if the leases of `round` have ended during its wait, and younger transactions could overtake the call for ever.
+    ///
+    /// A younger call than this may be waiting for a failed leader, and must not pass that delay on to the users of its other cells.
+    pub fn is_starving(&self, context: &Context, round: &Round) -> bool {
+        let (now, timeouts) = (context.host.now.monotonic, context.services.timeouts());
+        round.is_reserving()
+            && (self.lane == Lane::Inline && self.reads.snapshot_read.is_none() && !self.reservations.has_expired)
+            && now > round.started_at + timeouts.reservation
+            && now > self.started_at + timeouts.streamed_attempt
+            && round.iter_pending_timelines().all(|id| context.services.router.get_health(id) == Health::Healthy)
+    }
+
     /// Returns the time by which the first lease of a long execution's reservations outlasts others.
     pub(super) fn extend_reservations(&mut self, context: &mut Context) -> Duration {
         // Its age bounds how long the last execution took.
@@ -36,6 +52,17 @@ impl Transaction {
 }
 
 impl Executor {
+    /// Repeats the round of a call that [`Transaction::is_starving`]. From then on it has the leases of a long execution.
+    pub(in crate::executor) fn renew_expired_round(
+        &mut self,
+        context: &mut Context,
+        mut transaction: Box<Transaction>,
+    ) {
+        transaction.reservations.has_expired = true;
+        let lock_sets = transaction.reservations.lock_sets.clone();
+        self.reserve(context, transaction, &lock_sets);
+    }
+
     pub(crate) fn renew_reservations(&mut self, context: &mut Context, id: TaskId) {
         let Some(transaction) = self.waiting.get_mut(&id) else { return };
         transaction.reservations.has_renewal_timer = false;
