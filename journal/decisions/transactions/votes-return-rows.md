@@ -43,7 +43,7 @@ All are from the simulator, with fixed delays for the trips.
 | Five seeded bugs in the simulator | Four are caught by seed 50. `attempt-ignores-exact-counters` survives 600 seeds; it may only cost a retry |
 | Unit, end-to-end and process fault tests; restores and salvages of an amended commit; attempts that 0.3.0 left prepared | Not run |
 
-**The simulator's random programs never guess.** `ProgramEngine` does not call `declare_object`, so those seeds say nothing about guessed rows. The patch makes three of four programs guess.
+The simulator's random programs [now guess](../../bugs/testing/simulator-gaps.md) without the patch, so its part in `crates/simulator/src/workload` is obsolete.
 
 ## Next steps
 
