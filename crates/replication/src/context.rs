@@ -34,6 +34,10 @@ use crate::{
 
 /// A larger row cache is freed on another thread.
 const MAX_FREED_CACHE_BYTES: usize = 1 << 20;
+/// The multiple of `max_uncheckpointed_bytes` above which leaders are backlogged, however often the node has restarted.
+const BACKLOGGED_LOG_FACTOR: usize = 2;
+/// The multiple above which followers drop entries. It is larger, because a leader's checkpoints can stall later.
+const OVERRUN_LOG_FACTOR: usize = 3;
 
 pub(crate) struct Context {
     pub config: Config,
@@ -236,6 +240,13 @@ impl Context {
         self.outbox.bytes_since_checkpoint + self.outbox.get_pending_padding_bytes()
             > self.get_max_bytes_since_checkpoint()
             || (self.outbox.checkpointing_bytes > 0 && self.has_rows_for_checkpoint())
+            || self.has_uncheckpointed_bytes_above(BACKLOGGED_LOG_FACTOR)
+    }
+
+    /// Returns true above `factor` times `max_uncheckpointed_bytes`. Each start of the process gets a new allowance from
+    /// [`Self::get_max_bytes_since_checkpoint`], so this bounds the log if no checkpoint finishes between restarts.
+    fn has_uncheckpointed_bytes_above(&self, factor: usize) -> bool {
+        self.outbox.get_uncheckpointed_bytes() > self.config.max_uncheckpointed_bytes.saturating_mul(factor)
     }
 
     /// Returns the total of row reads and log records.
@@ -258,7 +269,12 @@ impl Context {
 
     /// Returns whether the disk has room for `byte_count` of entries from the leader of `timeline`.
     pub fn admit_entries(&mut self, timeline: TimelineId, byte_count: usize) -> bool {
-        if self.is_disk_overrun() {
+        let is_log_overrun = self.has_uncheckpointed_bytes_above(OVERRUN_LOG_FACTOR);
+        // Elections, whose entries are empty, and the commands of operators continue.
+        if is_log_overrun && byte_count > 0 && timeline != TimelineId::DIRECTORY {
+            return false;
+        }
+        if is_log_overrun || self.is_disk_overrun() {
             // Each message can cause a sync, whose frame is padded.
             return self.overrun_reserve.take_bytes(timeline, byte_count.max(vatline_storage::MIN_FRAME_BYTES));
         }

@@ -103,6 +103,11 @@ impl Outbox {
         self.submitted_bytes + self.batch.byte_count()
     }
 
+    /// Includes the open batch, to which a follower can add a leader's whole window of entries.
+    pub fn get_uncheckpointed_bytes(&self) -> usize {
+        self.checkpointing_bytes + self.bytes_since_checkpoint + self.batch.byte_count()
+    }
+
     /// Returns what the sync in progress can still add to `bytes_since_checkpoint`.
     pub fn get_pending_padding_bytes(&self) -> usize {
         self.unsynced_batches.front().map_or(0, |batch| MIN_FRAME_BYTES.saturating_sub(batch.byte_count))

@@ -12,6 +12,6 @@ and each of the 7 calls that timed out had an outcome.
 
 **Cost.** A shard below 2 GiB commits fewer turns while its log is behind.
 
-**Limit.** The reserve does not follow a `checkpoint_bytes` that is configured below its share. Each restart still grants a new allowance: `open/stress/restarts_with_full_spool_exceed_memory` remains open.
+**Limit.** The reserve does not follow a `checkpoint_bytes` that is configured below its share. Restarts are in [another entry](../memory/restarts-with-full-spool.md).
 
 **Test.** `reserve_for_a_backlog_of_the_log_shrinks_with_the_memory_budget`, which failed before.

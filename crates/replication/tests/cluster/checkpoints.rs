@@ -6,6 +6,8 @@ use crate::*;
 
 const CHECKPOINT_BYTES: usize = 200_000;
 const MAX_UNCHECKPOINTED_BYTES: usize = 3 * CHECKPOINT_BYTES;
+const LARGE_LIMIT_BYTES: usize = 5 << 20;
+const VAT: TimelineId = TimelineId(1);
 
 /// Node 1 takes a step in each millisecond in which it is not backlogged. A checkpoint takes `checkpoint_ms` on
 /// `slow_node`. Returns the most log space that a restart of that node would have replayed.
@@ -80,6 +82,72 @@ fn restarted_node_takes_work_before_its_first_checkpoint_has_finished() {
     cluster.start_node(NODE_1);
     cluster.run_for(ms(10));
     assert!(!cluster.get_replicator(NODE_1).is_backlogged(TIMELINE));
+}
+
+/// Restarts `stalled_nodes` 20 times while their checkpoints stall, and writes to a vat until its leader is backlogged
+/// or an entry does not commit. Returns the cluster, whose checkpoints still stall.
+fn fill_log_across_restarts(stalled_nodes: &[NodeId]) -> Cluster {
+    let mut cluster = start_cluster(3, 2, |config| {
+        (config.checkpoint_bytes, config.max_uncheckpointed_bytes) = (2 << 20, LARGE_LIMIT_BYTES);
+    });
+    cluster.step_probability = 0.0;
+    for _ in 0..20 {
+        for &node in stalled_nodes {
+            cluster.get_machine(node).is_checkpoint_stalled = true;
+            cluster.crash_node(node);
+            cluster.start_node(node);
+        }
+        cluster.run_until(ms(10_000), |cluster| cluster.find_leader(VAT).is_some());
+        for _ in 0..100 {
+            let Some(leader) = cluster.find_leader(VAT) else { break };
+            if cluster.get_replicator(leader).is_backlogged(VAT) || !try_commit_row(&mut cluster, VAT, 50_000) {
+                break;
+            }
+        }
+    }
+    cluster
+}
+
+/// Writes a row of `byte_count` and deletes it, because the workload's model lacks it. Returns whether both committed.
+fn try_commit_row(cluster: &mut Cluster, timeline: TimelineId, byte_count: usize) -> bool {
+    let leader = cluster.find_leader(timeline).expect("the timeline has a leader");
+    [Row::from_value(&vec![1; byte_count]), Row::default()].into_iter().all(|row| {
+        let replicator = cluster.get_replicator(leader);
+        replicator.write_row(timeline, Key::from(&[9][..]), row);
+        let entry = replicator.request_commit(timeline, Timestamp(0), Urgency::Immediate);
+        cluster.run_for(ms(20));
+        cluster.describe_replica(leader, timeline).applied_index >= entry.0
+    })
+}
+
+#[test]
+fn restarts_of_all_nodes_admit_a_bounded_log_while_checkpoints_stall() {
+    let nodes = [NODE_1, NODE_2, NODE_3];
+    let mut cluster = fill_log_across_restarts(&nodes);
+    for node in nodes {
+        let byte_count = cluster.get_replicator(node).get_report().uncheckpointed_bytes as usize;
+        assert!((2 * LARGE_LIMIT_BYTES..3 * LARGE_LIMIT_BYTES).contains(&byte_count), "byte_count={byte_count}");
+    }
+    cluster.run_until(ms(10_000), |cluster| cluster.find_leader(TimelineId::DIRECTORY).is_some());
+    assert!(try_commit_row(&mut cluster, TimelineId::DIRECTORY, 100));
+    nodes.into_iter().for_each(|node| cluster.get_machine(node).is_checkpoint_stalled = false);
+    cluster.run_until(ms(1_000), |cluster| nodes.iter().all(|&node| !cluster.get_replicator(node).is_backlogged(VAT)));
+    assert!(try_commit_row(&mut cluster, VAT, 50_000));
+}
+
+#[test]
+fn restarts_of_a_follower_admit_a_bounded_log_while_its_checkpoints_stall() {
+    let mut cluster = fill_log_across_restarts(&[NODE_3]);
+    let byte_count = cluster.get_replicator(NODE_3).get_report().uncheckpointed_bytes as usize;
+    let min_bytes = 3 * LARGE_LIMIT_BYTES;
+    assert!((min_bytes..min_bytes + (1 << 20)).contains(&byte_count), "byte_count={byte_count}");
+    // The follower still completes a majority for the directory.
+    cluster.kill_node(NODE_2);
+    cluster.run_for(ms(5_000));
+    assert!(try_commit_row(&mut cluster, TimelineId::DIRECTORY, 100));
+    cluster.get_machine(NODE_3).is_checkpoint_stalled = false;
+    cluster.run_for(ms(20_000));
+    assert!(try_commit_row(&mut cluster, VAT, 50_000));
 }
 
 #[test]
