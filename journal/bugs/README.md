@@ -320,6 +320,7 @@
 - [A repair kept a destination that no replica reached](directory/repair-keeps-blocked-destination.md)
 - [A returned node deleted a removed replica that had become the last copy](directory/returned-node-deletes-last-copy.md)
 - [A successor's older copy made a node delete the newest one](directory/stale-successor.md)
+- [`upgrade status` offered a way back that no node had](directory/status-offers-impossible-downgrade.md)
 - [An isolated node's map was taken for the cluster's](directory/unconfirmed-cluster-map.md)
 - [The upgrade from 0.2.0 cancelled a move to added nodes](directory/upgrade-cancels-move.md)
 
@@ -636,6 +637,7 @@
 - [The loads' partitions dropped no packet between nodes](testing/partitions-dropped-no-packets.md)
 - [Two tests of the record timed out on a saturated machine](testing/record-tests-time-out.md)
 - [Bugs that the simulator found](testing/simulator-bugs.md)
+- [The simulator guessed no rows, left drains unfinished, and failed some correct runs](testing/simulator-gaps.md)
 
 ## tools
 
@@ -677,6 +679,7 @@
 - [The reservation of a long call outlived its leader by up to 10.5 s](transactions/orphaned-reservation.md)
 - [A replica that had a commit gave no outcome without a majority](transactions/outcome-without-majority.md)
 - [A call that never ran aborted its transaction for a lost timeline](transactions/queued-call-names-lost-timeline.md)
+- [A call starved when its waits outlasted its reservations](transactions/reservation-expires-during-wait.md)
 - [Results never expired](transactions/results-never-expire.md)
 - [A small scan failed for rows that it had not asked for](transactions/scan-limits.md)
 - [Two fixes made transactions with large scans hang](transactions/scan-validation.md)

@@ -1,6 +1,6 @@
 # The Helm chart gave one zone the majority of a vat
 
-**Finder:** an independent tester, a model. **Script:** `open/upgrade/zone_loss_stops_vats_of_chart`, which emulates the former placement and does not read the chart.
+**Finder:** an independent tester, a model. **Script:** `replaced/zone_loss_stops_vats_of_chart`. The original emulated the former placement and read no chart. The replacement takes it from the rendered rules, and fails with the chart of 0.4.0.
 
 **Symptom.** With six pods in three zones, the loss of one zone stopped 5 to 7 of 24 vats, although `status` tolerated one failure domain.
 
