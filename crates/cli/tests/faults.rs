@@ -110,6 +110,12 @@ async fn promises_hold_while_restarts_change_the_shard_counts() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn promises_hold_with_idle_vats_on_shards() {
+    let local = LocalOptions { node_count: 5, base_port: None, shard_counts: vec![3, 2] };
+    assert_promises_hold_on(local, LOAD, &[KillNodeWhileIdle, KillAllWhileIdle, Backup]).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn recoveries_to_random_times_match_the_history() {
     let load = LoadOptions { effect_worker_count: 1, ..LOAD };
     assert_promises_hold_with(5, load, &[Recover, KillLeader, Recover, Move, Deploy, Recover]).await;

@@ -62,9 +62,7 @@ pub async fn run_local_test(
 ) -> anyhow::Result<History> {
     reserve_file_descriptors()?;
     let operator = Arc::new(Operator::new(binary, cluster_directory.to_owned()).with_shard_counts(local.shard_counts));
-    let mut cluster =
-        LocalCluster::start(operator.clone(), local.node_count, local.base_port, faults.contains(&FaultKind::Recover))
-            .await?;
+    let mut cluster = LocalCluster::start(operator.clone(), local.node_count, local.base_port, faults).await?;
     let mut history = record_history(operator, options, async |nemesis, history| {
         for &kind in faults {
             sleep(QUIET_DURATION).await;

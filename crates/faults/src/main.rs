@@ -91,8 +91,8 @@ async fn main() -> anyhow::Result<ExitCode> {
     let history = match command {
         Command::Local { run, local, faults, round_count } => {
             let mut all_faults = FaultKind::value_variants().to_vec();
-            all_faults
-                .retain(|kind| kind.is_possible(local.node_count, run.load.hot_rate) && !kind.needs_test_release());
+            all_faults.retain(|kind| kind.is_possible(local.node_count, run.load.hot_rate));
+            all_faults.retain(|kind| !kind.needs_test_release() && !kind.needs_idle_vats());
             let faults = if faults.is_empty() { all_faults } else { faults }.repeat(round_count);
             run.save_history(run_local_test(run.binary.clone(), &run.cluster, local, run.load.clone(), &faults).await?)?
         }

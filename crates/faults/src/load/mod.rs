@@ -15,7 +15,10 @@ mod watches;
 use std::{
     collections::BTreeMap,
     hash::{BuildHasher, RandomState},
-    sync::Arc,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
     time::Duration,
 };
 
@@ -98,6 +101,7 @@ pub struct Load {
     /// For each account, its licenses by the number of their purchase.
     licenses: Mutex<Vec<BTreeMap<Transaction, Token>>>,
     backups: Mutex<Vec<backup::BackupFiles>>,
+    is_paused: AtomicBool,
 }
 
 impl Load {
@@ -124,6 +128,7 @@ impl Load {
             key_counts: Mutex::new(vec![0; accounts.len()]),
             licenses: Mutex::new(vec![BTreeMap::new(); accounts.len()]),
             backups: Mutex::default(),
+            is_paused: AtomicBool::new(false),
             operator,
             accounts,
             options,
@@ -133,6 +138,11 @@ impl Load {
     pub fn list_timelines(&self) -> Vec<u32> {
         let vats = self.accounts.chunks(self.options.accounts_per_vat.into());
         vats.map(|accounts| accounts[0].reference.timeline.0).collect()
+    }
+
+    /// While `is_paused`, no operation starts and no replica is sampled. Workers and watchers continue.
+    pub fn set_paused(&self, is_paused: bool) {
+        self.is_paused.store(is_paused, Ordering::Relaxed);
     }
 
     /// Starts operations until `is_stopped`, and returns them in order once all have ended.
@@ -147,7 +157,7 @@ impl Load {
             while let Some(result) = tasks.try_join_next() {
                 operations.push(result??);
             }
-            if tasks.len() >= MAX_RUNNING_OPERATIONS {
+            if tasks.len() >= MAX_RUNNING_OPERATIONS || self.is_paused.load(Ordering::Relaxed) {
                 continue;
             }
             let number = (operations.len() + tasks.len() + 1) as Transaction;
@@ -180,7 +190,9 @@ impl Load {
     pub async fn observe_turns(&self, is_stopped: watch::Receiver<bool>) -> Vec<TurnSample> {
         let mut samples = Vec::new();
         for timeline in self.list_timelines().into_iter().cycle().take_while(|_| !*is_stopped.borrow()) {
-            if let Ok(Ok(location)) = timeout(TURN_SAMPLE_TIMEOUT, self.operator.locate_timeline(timeline)).await {
+            if !self.is_paused.load(Ordering::Relaxed)
+                && let Ok(Ok(location)) = timeout(TURN_SAMPLE_TIMEOUT, self.operator.locate_timeline(timeline)).await
+            {
                 let sample_replica = |&node| timeout(TURN_SAMPLE_TIMEOUT, self.operator.sample_turns(timeline, node));
                 samples.extend(
                     join_all(location.replicas.iter().map(sample_replica)).await.into_iter().flatten().flatten(),

@@ -17,7 +17,7 @@ use tokio::{
     time::timeout,
 };
 
-use super::proxy::Network;
+use super::{FaultKind, proxy::Network};
 use crate::{
     operator::{LIVENESS_TIMEOUT, Operator, retry_until_timeout},
     ports::reserve_ports,
@@ -51,20 +51,24 @@ impl LocalCluster {
         operator: Arc<Operator>,
         node_count: u16,
         base_port: Option<u16>,
-        has_archive: bool,
+        faults: &[FaultKind],
     ) -> anyhow::Result<Self> {
         let base_port = base_port.unwrap_or_else(|| reserve_ports((node_count + 1) * PORTS_PER_NODE));
         let proxy_ports: Vec<_> = (0..node_count).map(|index| base_port + index * PORTS_PER_NODE).collect();
         let hosts: Vec<_> = proxy_ports.iter().map(|port| format!("127.0.0.1:{port}")).collect();
         operator.run_command(&["cluster", "init", "--hosts", &hosts.join(",")]).await?;
 
-        let archive = if has_archive { "[archive]\nlocation = '../../archive'\n" } else { "" };
+        let has_archive = faults.contains(&FaultKind::Recover);
+        let mut settings = SETTINGS.to_owned();
+        settings.extend(has_archive.then_some("[archive]\nlocation = '../../archive'\n"));
+        let has_idle_vats = faults.iter().any(|kind| kind.needs_idle_vats());
+        settings.extend(has_idle_vats.then_some("[replication]\nmax_active_replica_count = 0\n"));
         let (network, mut proxies) = (Arc::new(Network::default()), JoinSet::new());
         for (node, proxy_port) in (1..).zip(proxy_ports) {
             let node_port = proxy_port + 2;
             let path = operator.get_node_directory(node).join("node.toml");
             let config = fs::read_to_string(&path)?;
-            fs::write(&path, format!("listen_address = \"127.0.0.1:{node_port}\"\n{config}\n{SETTINGS}{archive}"))?;
+            fs::write(&path, format!("listen_address = \"127.0.0.1:{node_port}\"\n{config}\n{settings}"))?;
             let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, proxy_port)).await;
             let listener = listener.with_context(|| format!("cannot listen on port={proxy_port}"))?;
             proxies.spawn(network.clone().run_proxy(listener, node, node_port));

@@ -1,6 +1,7 @@
 //! Injects one fault at a time, and waits for the cluster to repair itself.
 
 mod disk;
+mod idle_vats;
 mod interrupted_deploy;
 mod local_cluster;
 mod process_faults;
@@ -52,6 +53,10 @@ pub enum FaultKind {
     CutOneLink,
     SplitCluster,
     KillAll,
+    /// The load pauses until every vat is idle, and resumes once a node has been killed.
+    KillNodeWhileIdle,
+    /// The same, but all nodes are killed, and all but one restart.
+    KillAllWhileIdle,
     /// Two replicas of one timeline are killed or paused.
     LoseMajority,
     /// A majority of the directory is killed or paused, and of no vat.
@@ -118,6 +123,11 @@ impl FaultKind {
     /// Returns true if the fault needs a binary with debug assertions, and so runs only on request.
     pub fn needs_test_release(self) -> bool {
         matches!(self, Self::Upgrade | Self::Downgrade | Self::FinalizeUpgrade)
+    }
+
+    /// Returns true if the fault needs a load without workers and watchers, and so runs only on request.
+    pub fn needs_idle_vats(self) -> bool {
+        matches!(self, Self::KillNodeWhileIdle | Self::KillAllWhileIdle)
     }
 
     /// Returns false if such a run has no node at which the fault could be aimed.

@@ -58,6 +58,9 @@ impl Nemesis<'_> {
             FaultKind::SplitCluster => self.split_cluster(cluster),
             FaultKind::IsolateHotGroup => self.isolate_group(cluster, &location),
             FaultKind::KillAll => return cluster.stop_nodes(&cluster.nodes.clone(), Signal::KILL).await,
+            FaultKind::KillNodeWhileIdle | FaultKind::KillAllWhileIdle => {
+                return self.kill_while_idle(kind, cluster).await;
+            }
             FaultKind::LoseMajority => return self.stop_vat_majority(cluster, location.timeline).await,
             FaultKind::LoseSequencer | FaultKind::LoseHotBranch => {
                 return self.stop_majority(cluster, location.timeline, &[faulty_node, follower]).await;
