@@ -445,6 +445,7 @@
 - [A query of many large rows stalled its node](queries/large-rows-stall-node.md)
 - [A late upgrade of a failed round ended the query's next round](queries/late-upgrade-ends-next-round.md)
 - [A long query restarted until its timeout](queries/long-query-outlives-history.md)
+- [The offered lists of queries allowed a method that 0.4.0 refused](queries/offered-list-adds-query.md)
 - [A query was an uncounted trial of a login](queries/query-bypasses-attempt-limit.md)
 - [A query hung after one of its upgrades had failed](queries/query-hangs-after-failed-upgrade.md)
 - [A query saw a client's second transaction without its first](queries/query-order.md)

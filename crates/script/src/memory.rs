@@ -44,6 +44,7 @@ pub struct Trace {
     /// Summed over all executions, as is `fetched_row_count`.
     pub fetch_round_count: usize,
     pub fetched_row_count: usize,
+    pub upgrade_count: usize,
 }
 
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
@@ -104,6 +105,7 @@ impl MemoryStore {
             match execution {
                 Execution::Incomplete => {}
                 Execution::UpgradesRequired(arguments) => {
+                    turn.trace.upgrade_count += arguments.len();
                     turn.fetched.clear();
                     turn.failed_upgrades.extend(turn.store.run_upgrades(engine, invocation, arguments));
                 }

@@ -13,7 +13,7 @@ pub fn sync_directory(path: &Path) -> Result<(), StorageError> {
     File::open(path).and_then(|directory| directory.sync_all()).map_err(StorageError::wrap_io("sync", path))
 }
 
-/// Makes `path` and everything below it durable. It skips what is deleted meanwhile, and what this user cannot open, such as
+/// Makes `path` and everything below it durable. It skips symbolic links, what is deleted meanwhile, and what this user cannot open, such as
 /// `lost+found`.
 pub(crate) fn sync_tree(path: &Path) -> Result<(), StorageError> {
     let sync_file = || {
@@ -25,7 +25,7 @@ pub(crate) fn sync_tree(path: &Path) -> Result<(), StorageError> {
         if metadata.is_dir() { list_directory(path) } else { Ok(Vec::new()) }
     };
     match sync_file() {
-        Ok(entries) => entries.iter().try_for_each(|(_, path)| sync_tree(path)),
+        Ok(entries) => entries.iter().filter(|(_, path)| !path.is_symlink()).try_for_each(|(_, path)| sync_tree(path)),
         Err(error) if matches!(error.kind(), io::ErrorKind::NotFound | io::ErrorKind::PermissionDenied) => Ok(()),
         Err(error) => Err(StorageError::wrap_io("sync", path)(error)),
     }

@@ -14,6 +14,7 @@ Data directories were moved with `cp -a`, accepted, and committed 20 calls. Afte
 ## Fix
 
 A start that finds any sign of a copy first syncs every file and directory of the data directory, and its parent. The sign remains until the disk is trusted, so a crash in between repeats it.
+The first version followed symbolic links, so a cycle stopped the node (`symbolic_link_stops_copied_node`). The test now has one.
 `syncfs` would be one call, but waits for every other writer of the file system.
 
 ## Test

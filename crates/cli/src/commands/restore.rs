@@ -181,7 +181,11 @@ fn find_key_ring(arguments: &Arguments, backup: &Backup) -> anyhow::Result<Optio
         );
         return Ok(None);
     };
-    let key_ring = read_key_ring(&path)?;
+    let key_ring = read_key_ring(&path).with_context(|| {
+        format!(
+            "--cluster-key needs the cluster's {CLUSTER_KEY_FILE}, which a backup has only with --include-cluster-key"
+        )
+    })?;
     ensure!(
         key_ring.iter_all_keys().any(|key| backup.is_authenticated_by(key.secret())),
         "{} is not the key of the backed-up cluster, or the backup was altered",

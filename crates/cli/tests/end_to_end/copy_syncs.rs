@@ -35,6 +35,7 @@ fn a_node_syncs_every_file_of_a_copy_before_it_is_accepted() {
     assert!(Command::new("cp").arg("-R").args([&original_path, &data_path]).status().unwrap().success());
     let copied_paths = String::from_utf8(Command::new("find").arg(&data_path).output().unwrap().stdout).unwrap();
     assert!(copied_paths.lines().count() > 10, "{copied_paths}");
+    std::os::unix::fs::symlink(".", data_path.join("cycle")).unwrap();
 
     // The command starts the node, and then fails because of the copy.
     let mut start = cluster.build_command(&["cluster", "start"]);

@@ -57,7 +57,7 @@ impl Runner<'_> {
         // The fields are incomplete until the upgrade ends. That of a query runs again in a transaction.
         let is_upgrading = self.current_frame.borrow().iter().any(|frame| frame.find_upgrade(instance).is_some());
         let is_destroyed = instance.is_destroyed.get();
-        if self.is_query() || is_upgrading || !(is_destroyed || instance.may_have_changed()) {
+        if is_upgrading || !(is_destroyed || instance.may_have_changed()) || self.omit_write() {
             return Ok(());
         }
         let names = removed_fields.iter().filter(|_| self.invocation.kind == InvocationKind::DryRun);
@@ -73,7 +73,7 @@ impl Runner<'_> {
     /// Must precede each conversion of `instance`. If its class stops extending `Indexed`, a dry run fails for a member of an
     /// index that exists, and a real upgrade deletes its entries.
     pub(super) fn end_memberships(&self, instance: &Rc<Instance>, removed_fields: &BTreeSet<String>) -> Step<()> {
-        if self.is_query() || !removed_fields.contains("indexMemberships") {
+        if !removed_fields.contains("indexMemberships") || self.omit_write() {
             return Ok(());
         }
         self.run_frame(instance.clone(), Purpose::IndexUpdate, |_| {

@@ -329,7 +329,7 @@ impl<'a> Runner<'a> {
     }
 
     fn purge_rows(&self, prefix: &RowAddress) {
-        if !self.is_query() {
+        if !self.omit_write() {
             self.turn().purge_rows(prefix);
         }
     }

@@ -24,7 +24,7 @@ impl Runner<'_> {
         let message = if message.method == RESERVATION_METHOD { self.convert_reservation(message)? } else { message };
         // With the id of a facet, it needs no location of its own in the check for races.
         let id = layout::create_facet_id(self.id_generator.generate_bytes(), true);
-        if !self.is_query() {
+        if !self.omit_write() {
             self.turn().set_cancellable_timer(&layout::get_timer_handle(owner, id), message, delay_ms);
         }
         self.context.new_string(format!("timer_{:016x}", id.number))

@@ -132,3 +132,13 @@ fn a_query_before_the_backfill_succeeds_if_its_upgrade_throws_only_in_memory() {
     let execution = cluster.harness.execute(vatline_model::InvocationKind::Query, item, "getHasMigrated", &[]);
     expect_json(decode_execution(execution), "true");
 }
+
+#[test]
+fn a_query_starts_no_transaction_for_a_migration_that_throws_on_stored_values() {
+    let members = "static queries = ['read'];";
+    let (mut cluster, item) = store_item(members);
+    cluster.deploy(&format_version(2, members, "throw new Error('broken');"));
+    let execution = cluster.harness.execute(vatline_model::InvocationKind::Query, item, "read", &[]);
+    assert!(matches!(execution, vatline_model::Execution::Failed(_)), "{execution:?}");
+    assert_eq!(cluster.harness.trace.upgrade_count, 0);
+}

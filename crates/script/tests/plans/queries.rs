@@ -62,3 +62,22 @@ fn a_deploy_without_a_list_is_refused_only_if_it_withdraws_a_query() {
     let active = Deploy::new(&format_source("", "static queries = ['find']; find() {}"));
     active.plan_request(&compile_files(&[("app.ts", &format_module(&unlisted))]), &[], DeployPlan::new).unwrap();
 }
+
+#[test]
+fn no_offered_list_allows_a_query_that_a_subclass_refuses() {
+    let source = "class Lock extends Persistent { verifyPin() {} isBlocked() {} }
+                  class CardLock extends Lock { verifyPin() {} } class DoorLock extends Lock { }";
+    let mut bundle =
+        Deploy::new(&source.replacen('{', "{ static queries = ['verifyPin', 'isBlocked'];", 1)).decode_bundle();
+    // Release 0.4.0 refused an override that writes.
+    let class = bundle.classes.iter_mut().find(|class| class.name == "CardLock").unwrap();
+    let method = class.methods.iter_mut().find(|method| method.name == "verifyPin").unwrap();
+    method.query_refusal = Some(QueryRefusal::WritesToThis);
+    let active = Deploy::from_application(load_application(bundle.encode().into()), 1);
+
+    let refusal = active.plan_source(source, &[]).err().expect("the deploy withdraws queries");
+    assert!(refusal.contains("Lock.verifyPin is omitted, because CardLock would inherit it"), "{refusal}");
+    let listed = active.deploy_source(&add_offered_lists(source, &refusal), &[]);
+    assert_eq!(list_queries(&listed, "CardLock"), ["isBlocked"]);
+    assert_eq!(list_queries(&listed, "DoorLock"), ["isBlocked", "verifyPin"]);
+}

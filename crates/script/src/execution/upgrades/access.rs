@@ -11,7 +11,7 @@ use rustc_hash::FxHashMap;
 use vatline_model::{ClassId, Execution, Failure, InvocationKind, Reference};
 
 use crate::{
-    execution::{Runner, Step, objects::Instance},
+    execution::{Runner, Step, Stop, objects::Instance},
     layout::Header,
 };
 
@@ -73,7 +73,18 @@ impl Runner<'_> {
         if let Some(failure) = self.find_upgrade_failure(instance) {
             return Err(self.end_early(Execution::Failed(self.add_call_trace(failure))).into());
         }
-        self.upgrade_object(instance)
+        let result = self.upgrade_object(instance);
+        // The migration has then seen what it would see in a transaction, whose abort would store an outcome for each query.
+        if self.is_query() && matches!(result, Err(Stop::Thrown)) && !self.upgrades.has_omitted_write.get() {
+            self.upgrades.required.0.borrow_mut().remove(&instance.reference);
+        }
+        result
+    }
+
+    /// Returns true in a query, which omits the write. Must guard each omitted write that a migration could read afterwards.
+    pub(in crate::execution) fn omit_write(&self) -> bool {
+        self.upgrades.has_omitted_write.set(self.is_query());
+        self.is_query()
     }
 
     fn can_upgrade_directly(&self) -> bool {

@@ -39,6 +39,8 @@ use crate::{
 #[derive(Default)]
 pub struct Upgrades {
     required: RequiredUpgrades,
+    /// See [`Runner::omit_write`].
+    has_omitted_write: Cell<bool>,
     /// The values that upgrades have flushed, whose identities [`Runner::changed_value_owners`] may have.
     flushed_values: RefCell<Vec<Value>>,
     /// The object whose migration has used a field too early; see `migration_order.rs`.
