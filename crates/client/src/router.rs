@@ -530,6 +530,13 @@ impl Router {
         }
     }
 
+    /// Returns true if a replica leads `timeline`, or can elect a leader with a majority.
+    pub async fn has_majority(self: &Arc<Self>, timeline: TimelineId) -> bool {
+        self.table.lock().routes.entry(timeline).or_default();
+        self.refresh_placement(timeline).await;
+        self.probe_candidates(timeline, self.list_replicas(timeline)).await
+    }
+
     /// Asks the replicas whether they lead `timeline`, except for a leader that is ready but slow.
     async fn probe_replicas(self: &Arc<Self>, timeline: TimelineId) -> bool {
         let mut candidates = self.list_replicas(timeline);
@@ -539,6 +546,10 @@ impl Router {
                 candidates.push(leader);
             }
         }
+        self.probe_candidates(timeline, candidates).await
+    }
+
+    async fn probe_candidates(self: &Arc<Self>, timeline: TimelineId, candidates: Vec<Arc<Connection>>) -> bool {
         let mut probes = JoinSet::new();
         for candidate in candidates {
             probes.spawn(timeout(PROBE_TIMEOUT, self.clone().probe_replica(timeline, candidate)));

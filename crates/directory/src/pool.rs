@@ -1,7 +1,8 @@
 //! The spare vats that this node hands to transactions.
 //!
 //! A pool is refilled in proportion to what was recently taken from it, so it grows geometrically while an application
-//! creates vats as fast as it can. A spare is offered only after its leader has confirmed that it is running and
+//! creates vats as fast as it can. If grants take longer than that period, as on slow disks, the waiting transactions
+//! size them. A spare is offered only after its leader has confirmed that it is running and
 //! unclaimed. Spares expire, and the directory then reclaims them. If it fails to answer, expired ones are confirmed again.
 
 use std::{
@@ -21,6 +22,10 @@ const MIN_GRANT_SIZE: usize = 4;
 pub const MAX_GRANT_SIZE: usize = 1024;
 /// A grant is twice the number of spares that were taken within this time.
 const DEMAND_WINDOW: Duration = Duration::from_millis(200);
+/// Below the interval at which a transaction that waits asks again, so that it counts once.
+const MISS_WINDOW: Duration = Duration::from_millis(40);
+/// A shortage ends after this long without a miss. It covers the execution of a call between two of its creations.
+const SHORTAGE_TIMEOUT: Duration = Duration::from_secs(1);
 /// The first and the last delay before a question to a new spare's replicas. It doubles in between.
 const MIN_CHECK_DELAY: Duration = Duration::from_millis(10);
 const MAX_CHECK_DELAY: Duration = Duration::from_secs(4);
@@ -39,6 +44,34 @@ struct Check {
     delay: Duration,
 }
 
+/// A period in which transactions keep finding the pool empty.
+#[derive(Default)]
+struct Shortage {
+    /// The times of the misses within [`MISS_WINDOW`] of the last.
+    miss_times: VecDeque<Duration>,
+    take_count: usize,
+}
+
+impl Shortage {
+    fn record_miss(&mut self, now: Duration) {
+        if self.miss_times.back().is_none_or(|&time| time + SHORTAGE_TIMEOUT < now) {
+            self.take_count = 0;
+        }
+        while self.miss_times.pop_front_if(|time| *time + MISS_WINDOW < now).is_some() {}
+        if self.miss_times.len() == MAX_GRANT_SIZE {
+            self.miss_times.pop_front();
+        }
+        self.miss_times.push_back(now);
+    }
+
+    /// Returns one spare for each waiting transaction. One that creates vats in sequence asks for one at a time, so
+    /// it is at least the number that were taken during the shortage.
+    fn estimate_demand(&self, now: Duration) -> usize {
+        let is_waiting = self.miss_times.back().is_some_and(|&time| now <= time + MISS_WINDOW);
+        if is_waiting { self.miss_times.len().max(self.take_count).min(MAX_GRANT_SIZE) } else { 0 }
+    }
+}
+
 pub struct Pool {
     requested_replica_count: u8,
     /// Granted timelines that are not confirmed yet.
@@ -49,6 +82,7 @@ pub struct Pool {
     expired: Vec<TimelineId>,
     /// When the latest spares were taken.
     take_times: VecDeque<Duration>,
+    shortage: Shortage,
     /// Whether a spare was asked for since the last tick.
     is_in_demand: bool,
     call: Option<ExchangeId>,
@@ -65,6 +99,7 @@ impl Pool {
             spares,
             expired,
             take_times,
+            shortage: Shortage::default(),
             is_in_demand: false,
             call: None,
             refusal: None,
@@ -84,7 +119,11 @@ impl Pool {
         if self.call.is_none() {
             context.wake_now();
         }
-        let (timeline, _) = self.spares.pop_front()?;
+        let Some((timeline, _)) = self.spares.pop_front() else {
+            self.shortage.record_miss(context.now);
+            return None;
+        };
+        self.shortage.take_count += 1;
         if self.take_times.len() == MAX_GRANT_SIZE / 2 {
             self.take_times.pop_front();
         }
@@ -123,8 +162,11 @@ impl Pool {
         if self.call.is_none() && std::mem::take(&mut self.is_in_demand) {
             let grant_size = (2 * self.take_times.len()).max(MIN_GRANT_SIZE);
             let starting_count = self.unconfirmed.values().filter(|check| check.delay <= NORMAL_CHECK_DELAY).count();
-            if self.spares.len() + starting_count < grant_size / 2 {
-                let (requested_replica_count, count) = (self.requested_replica_count, grant_size as u32);
+            let refill_count = if self.spares.len() + starting_count < grant_size / 2 { grant_size } else { 0 };
+            let supply = self.spares.len() + self.unconfirmed.len();
+            let count = refill_count.max(self.shortage.estimate_demand(context.now).saturating_sub(supply));
+            if count > 0 {
+                let (requested_replica_count, count) = (self.requested_replica_count, count as u32);
                 let command = Command::GrantSpares { requested_replica_count, count };
                 self.call = Some(exchanges.start_call(context, command, CALL_TIMEOUT));
             }

@@ -224,6 +224,11 @@ pub trait Timelines {
         true
     }
 
+    /// Returns true if the local replica reaches a majority, and either can campaign or has won and does not serve yet.
+    fn is_electing(&self, _timeline: TimelineId) -> bool {
+        false
+    }
+
     /// Returns true if the local replica has no leader only because nothing has needed one.
     fn is_idle(&self, _timeline: TimelineId) -> bool {
         false

@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use vatline_model::{LeaderStatus, StoredWork, TimelineId, TimelineSet};
+use vatline_model::{LeaderStatus, StoredWork, TimelineId, TimelineSet, client::ResponseBody};
 
 use crate::{
     ClientRequest, Host, Requester, Transactions,
@@ -85,6 +85,13 @@ impl Transactions {
     }
 
     pub(crate) fn handle_or_hold_request(&mut self, host: &mut Host, (requester, request): (Requester, ClientRequest)) {
+        // A client that searches for the leader then repeats its requests here, and reports no outage by itself.
+        if let ClientRequest::Acknowledge { timeline, numbers, .. } = &request
+            && numbers.is_empty()
+            && self.services.router.check_slow_election(host, *timeline)
+        {
+            return self.services.respond(requester, ResponseBody::Done);
+        }
         let held = &mut self.held_requests.vats;
         if let Some(vat) = request.get_target_vat().filter(|vat| !self.leaders.contains_key(vat))
             && !self.services.settings.memory.is_exhausted()

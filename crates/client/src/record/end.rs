@@ -17,10 +17,13 @@ use vatline_model::{
     },
 };
 
-use super::{MAX_CONCURRENT_TIMELINES, NODE_TIMEOUT, POLL_INTERVAL, build_outage_error, idle::IdleReports};
+use super::{
+    MAX_CONCURRENT_TIMELINES, NODE_TIMEOUT, POLL_INTERVAL, build_outage_error, idle::IdleReports,
+    leader_wait::LeaderWait,
+};
 use crate::{Client, Destination, Error};
 
-/// Covers an election.
+/// Covers an ordinary election. [`LeaderWait`] extends it for a slow one.
 pub(super) const RETRY_TIME: Duration = Duration::from_secs(3);
 /// How long a reader waits for prepared transactions to become turns.
 pub(super) const DECISION_TIMEOUT: Duration = Duration::from_secs(10);
@@ -170,7 +173,7 @@ impl Client {
     ) -> Result<ClusterEnds, Error> {
         let (mut ends, mut waits, mut map_node, mut progress_time) =
             (BTreeMap::new(), BTreeMap::new(), None, Instant::now());
-        let mut idle_count = 0;
+        let (mut idle_count, mut leader_wait) = (0, LeaderWait::new(leader_timeout));
         // It is set once the idle vats have exceeded one page.
         let mut next_page_time = None;
         loop {
@@ -187,7 +190,7 @@ impl Client {
             let uncovered_vats: TimelineSet =
                 current.idle_reports.list_idle_vats().iter().filter(|vat| !ends.contains_key(vat)).collect();
             if uncovered_vats.len() < std::mem::replace(&mut idle_count, uncovered_vats.len()) {
-                progress_time = Instant::now();
+                (progress_time, leader_wait) = (Instant::now(), LeaderWait::new(leader_timeout));
             }
             if next_page_time.is_none_or(|time| time <= Instant::now()) {
                 self.activate_vats(&uncovered_vats, current.map_node).await?;
@@ -203,8 +206,12 @@ impl Client {
             let Some(timeline) = self.find_uncovered_vat(&current, timelines, |id| ends.contains_key(id)).await? else {
                 return Ok(ClusterEnds { ends, ..current });
             };
-            if !current.ends.contains_key(&timeline) && progress_time.elapsed() >= leader_timeout {
-                return Err(describe_missing_leader(timeline));
+            if !current.ends.contains_key(&timeline) {
+                if leader_wait.is_unavailable(self, timeline).await? {
+                    return Err(describe_missing_leader(timeline));
+                }
+                // The first leader of a vat can decide its transactions only now.
+                progress_time = if waits.contains_key(&timeline) { progress_time } else { Instant::now() };
             } else if progress_time.elapsed() >= DECISION_TIMEOUT {
                 let cause = format!("its transactions have not finished within timeout={DECISION_TIMEOUT:?}");
                 return Err(describe_unknown_end(timeline, &cause));
@@ -259,16 +266,20 @@ impl Client {
     }
 
     /// Activates `vats`, which may have become idle since a poll, and returns the leaders that they have within
-    /// [`ACTIVATION_TIMEOUT`]. Consecutive calls activate vats no faster than a search for the end.
+    /// [`ACTIVATION_TIMEOUT`], or after their slow elections. Consecutive calls activate vats no faster than a search for the end.
     pub(super) async fn find_current_leaders(
         &self,
         vats: &[TimelineId],
     ) -> Result<BTreeMap<TimelineId, NodeId>, Error> {
         let start_time = Instant::now();
+        let mut leader_wait = LeaderWait::new(ACTIVATION_TIMEOUT);
         let mut found = self.poll_ends(Some(vats), false, None).await?;
         let idle_count = vats.len().saturating_sub(found.ends.len());
         sleep_until(start_time + PAGE_INTERVAL * idle_count as u32 / MAX_ACTIVATED_VAT_COUNT as u32).await;
-        while found.ends.len() < vats.len() && start_time.elapsed() < ACTIVATION_TIMEOUT {
+        // After a timeout, the caller continues with the other vats.
+        while let Some(&vat) = vats.iter().filter(|vat| !found.ends.contains_key(vat)).min()
+            && matches!(leader_wait.is_unavailable(self, vat).await, Ok(false))
+        {
             sleep(POLL_INTERVAL).await;
             found = self.poll_ends(Some(vats), false, Some(found.map_node)).await?;
         }

@@ -25,6 +25,7 @@ use super::{
         ACTIVATION_TIMEOUT, ClusterEnds, DECISION_TIMEOUT, LEADER_PAGE_SIZE, MAX_ACTIVATED_VAT_COUNT, POLL_TIMEOUT,
         RETRY_TIME, describe_missing_leader, describe_unknown_end,
     },
+    leader_wait::LeaderWait,
 };
 use crate::{Client, Error};
 
@@ -133,7 +134,7 @@ impl RecordFollower {
         }
         // It accumulates, so that elections in different timelines at different times are no failure.
         let (mut covered_timelines, mut map_node, start_time) = (TimelineSet::default(), None, Instant::now());
-        let mut activated_vats = None;
+        let (mut activated_vats, mut leader_wait) = (None, LeaderWait::new(RETRY_TIME));
         loop {
             let found = self.client.poll_ends(self.timelines.as_deref(), is_confirmed, map_node).await?;
             let backlogs = self.list_backlogs(&found).await?;
@@ -161,7 +162,9 @@ impl RecordFollower {
             let is_covered = |timeline: &TimelineId| covered_timelines.contains(*timeline);
             match self.client.find_uncovered_vat(&found, self.timelines.as_deref(), is_covered).await? {
                 None => return Ok(VecDeque::new()),
-                Some(timeline) if start_time.elapsed() >= RETRY_TIME => return Err(describe_missing_leader(timeline)),
+                Some(timeline) if leader_wait.is_unavailable(&self.client, timeline).await? => {
+                    return Err(describe_missing_leader(timeline));
+                }
                 Some(_) => sleep(POLL_INTERVAL).await,
             }
         }

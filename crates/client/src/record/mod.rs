@@ -7,6 +7,7 @@ mod cursor;
 mod end;
 mod follower;
 mod idle;
+mod leader_wait;
 mod parts;
 mod search;
 

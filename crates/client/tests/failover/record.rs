@@ -18,7 +18,10 @@ use vatline_model::admin::{
 };
 use vatline_model::{TimelineSet, Timestamp};
 
-use crate::{LED_BY_1, mock::MockCluster};
+use crate::{
+    LED_BY_1,
+    mock::{MockCluster, Role},
+};
 
 /// Node 1 has led timeline 1 in term 1, with one turn, and no majority confirms it any longer. Node 3 has acknowledged a second
 /// turn, and has failed. Node 2 commits that as the new leader once it has answered `poll_count` polls.
@@ -66,6 +69,23 @@ async fn a_deposed_leader_does_not_tell_a_follower_that_nothing_is_new() {
     let cursor = serde_json::from_value(json!({"positions": {"1": 1}, "epochs": {"1": "1-1"}})).unwrap();
     let error = cluster.create_client().follow_record(cursor, None).read_turns(1, Duration::ZERO).await.unwrap_err();
     assert!(error.is_retryable(), "{error}");
+}
+
+/// Polls are at least 100 ms apart, so the election takes over 4 s. Node 1 answers probes, as during a slow election.
+#[tokio::test]
+async fn search_for_the_end_outlasts_a_slow_election() {
+    let cluster = start_cluster_with_deposed_leader(40).await;
+    let client = cluster.create_client().with_timeout(Duration::from_secs(60));
+    assert_eq!(client.find_timeline_end(TimelineId(1)).await.unwrap().last_index, 2);
+}
+
+#[tokio::test]
+async fn search_for_the_end_reports_an_outage_if_no_replica_has_a_majority() {
+    let cluster = start_cluster_with_deposed_leader(40).await;
+    cluster.state.lock().roles.fill(Role::Follower(None));
+    let client = cluster.create_client().with_timeout(Duration::from_secs(60));
+    let error = client.find_timeline_end(TimelineId(1)).await.err().expect("the end is unknown");
+    assert_eq!(error.code(), ErrorCode::TimelineUnavailable, "{error}");
 }
 
 /// The mock locates timeline 1 at node 1 first, whose replica is stale. No node can read the second turn.

@@ -88,6 +88,15 @@ impl Replica {
             && self.can_support_log(context, self.get_last_position())
     }
 
+    /// See [`vatline_model::Timelines::is_electing`].
+    pub fn is_electing(&self, context: &Context) -> bool {
+        let lacks_serving_leader = match &self.leader {
+            Some(leader) => !leader.is_serving,
+            None => !self.is_idle() && self.get_live_leader(context).is_none(),
+        };
+        lacks_serving_leader && context.is_ready && self.can_campaign(context)
+    }
+
     pub(super) fn get_rank(&self, context: &Context, id: ReplicaId) -> u32 {
         compute_rank(context, self.timeline, self.membership(), id)
     }

@@ -264,6 +264,10 @@ impl Timelines for Replicator {
         }
     }
 
+    fn is_electing(&self, timeline: TimelineId) -> bool {
+        self.replicas.get(&timeline).is_some_and(|replica| replica.is_electing(&self.context))
+    }
+
     fn has_deploy_lease(&self, timeline: TimelineId, time: Duration) -> bool {
         let Context { peers, config, .. } = &self.context;
         let duration = config.get_deploy_lease_duration();

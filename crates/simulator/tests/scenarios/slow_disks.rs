@@ -2,12 +2,27 @@
 
 use std::time::Duration;
 
-use vatline_model::TimelineId;
-use vatline_simulator::{Simulation, checker::Violation, cluster::Crash};
+use vatline_model::{
+    NodeId, SessionId, TimelineId,
+    client::{RequestBody, ResponseBody},
+};
+use vatline_simulator::{
+    Simulation,
+    checker::Violation,
+    clients::Route,
+    cluster::{ClusterOptions, Crash},
+    workload::Step,
+};
 
-use crate::{idle_vats::start_idle_cluster, large_commits::create_large_send, support::*};
+use crate::{
+    idle_vats::{start_idle_cluster, wait_until_idle},
+    large_commits::create_large_send,
+    support::*,
+};
 
 const SYNC_DELAYS_MS: [u64; 4] = [800, 1150, 1600, 4000];
+/// The clients report `timeline_unavailable` when no replica has answered a probe with `Done` for this long.
+const CLIENT_OUTAGE_DELAY: Duration = Duration::from_millis(1500);
 
 fn start_slow_cluster(sync_delay: Duration) -> Result<Simulation, Violation> {
     slow_down_disks(start_cluster()?, sync_delay, &[A, B])
@@ -84,6 +99,29 @@ fn election_of_an_idle_vat_only_delays_a_call() -> TestResult {
     Ok(())
 }
 
+fn commit_call_over_idle_vats(max_campaign_count: usize) -> TestResult {
+    const VAT_COUNT: u32 = 120;
+    let sync_delay = Duration::from_millis(200);
+    let mut options = ClusterOptions::new(3);
+    let config = &mut options.settings.replication;
+    (config.min_active_replica_count, config.max_active_replica_count) = (0, 0);
+    (config.deactivation_delay, config.max_campaign_count) = (Duration::from_secs(1), max_campaign_count);
+    let mut simulation = Simulation::new(1, options);
+    simulation.deploy(VAT_COUNT)?;
+    wait_until_idle(&mut simulation)?;
+    let mut simulation = slow_down_disks(simulation, sync_delay, &[A])?;
+    simulation.clients.use_real_timeouts();
+    let (_, task) = simulation.submit_call(A, (1..=VAT_COUNT).map(|vat| append(TimelineId(vat), 0)).collect());
+    expect_commit_within(&mut simulation, task, 500 * sync_delay)
+}
+
+/// The elections take longer than a new leader stays active without a request.
+#[test]
+#[should_panic(expected = "no answer within timeout")]
+fn known_issue_call_commits_after_a_long_queue_of_elections() {
+    [1, 2, 4].into_iter().try_for_each(commit_call_over_idle_vats).unwrap();
+}
+
 #[test]
 fn large_call_commits_in_its_first_attempt() -> TestResult {
     let sync_delay = Duration::from_millis(500);
@@ -95,5 +133,77 @@ fn large_call_commits_in_its_first_attempt() -> TestResult {
     let (_, task) = simulation.submit_call(A, steps);
     expect_commit_within(&mut simulation, task, 150 * sync_delay)?;
     assert_eq!(count_attempts(&simulation) - initial_count, 1);
+    Ok(())
+}
+
+/// Sends the probe of a client's leader search to each of `nodes`. The simulated client repeats it until it gets `Done`.
+fn has_probe_answer_within(
+    simulation: &mut Simulation,
+    nodes: &[NodeId],
+    timeout: Duration,
+) -> Result<bool, Violation> {
+    let (probe, now) =
+        (RequestBody::Acknowledge { timeline: A, session: SessionId([9; 16]), numbers: Vec::new() }, simulation.time());
+    let tasks = Vec::from_iter(
+        nodes.iter().map(|&node| simulation.clients.submit_request(now, Route::Node(node), probe.clone())),
+    );
+    simulation.run_until(timeout, |simulation| {
+        tasks.iter().any(|&task| matches!(simulation.clients.get_task(task).result, Some((_, ResponseBody::Done))))
+    })
+}
+
+/// Kills the leader of `A`, and returns the other replicas.
+fn kill_leader(simulation: &mut Simulation) -> Result<Vec<NodeId>, Violation> {
+    let location = simulation.locate_timeline(A)?;
+    let leader = location.leader.expect("the vat is active");
+    simulation.clients.use_real_timeouts();
+    simulation.cluster.crash_node(leader, Crash::PowerLoss);
+    // The failure detector needs at most this long.
+    simulation.run_for(Duration::from_secs(1))?;
+    Ok(location.replicas.into_iter().filter(|&node| node != leader).collect())
+}
+
+#[test]
+fn leader_search_of_a_client_finds_no_outage_during_a_slow_election() -> TestResult {
+    for sync_delay in [400, 800, 1600].map(Duration::from_millis) {
+        let mut simulation = start_slow_cluster(sync_delay)?;
+        let survivors = kill_leader(&mut simulation)?;
+        let (_, task) = simulation.submit_call(A, vec![append(A, 0)]);
+        while simulation.clients.get_task(task).result.is_none() {
+            let has_answer = has_probe_answer_within(&mut simulation, &survivors, CLIENT_OUTAGE_DELAY / 2)?;
+            assert!(has_answer, "sync_delay={sync_delay:?}");
+            simulation.run_for(Duration::from_millis(100))?;
+        }
+        expect_commit(&mut simulation, task)?;
+        assert_eq!(simulation.clients.get_task(task).unavailable_at, None, "sync_delay={sync_delay:?}");
+    }
+    Ok(())
+}
+
+#[test]
+fn loss_of_the_majority_during_a_slow_election_is_reported_within_2_s() -> TestResult {
+    let mut simulation = start_slow_cluster(Duration::from_millis(1600))?;
+    let survivors = kill_leader(&mut simulation)?;
+    simulation.clients.set_leader_hint(A, survivors[0]);
+    let (_, task) = simulation.submit_call(A, vec![append(A, 0)]);
+    simulation.run_for(Duration::from_secs(1))?;
+    simulation.cluster.crash_node(survivors[1], Crash::PowerLoss);
+    simulation.run_for(Duration::from_secs(2))?;
+    assert!(simulation.clients.get_task(task).unavailable_at.is_some());
+    assert!(!has_probe_answer_within(&mut simulation, &survivors[..1], 2 * CLIENT_OUTAGE_DELAY)?);
+    Ok(())
+}
+
+#[test]
+fn burst_of_vat_creations_is_only_delayed() -> TestResult {
+    for (sync_delay_ms, call_count) in [(200, 300), (800, 60)] {
+        let sync_delay = Duration::from_millis(sync_delay_ms);
+        let mut simulation = start_slow_cluster(sync_delay)?;
+        simulation.clients.use_real_timeouts();
+        let create_vat = |_| simulation.submit_call(A, vec![Step::CreateVat { replica_count: None }]).1;
+        for task in Vec::from_iter((0..call_count).map(create_vat)) {
+            expect_commit_within(&mut simulation, task, 100 * sync_delay)?;
+        }
+    }
     Ok(())
 }

@@ -13,6 +13,7 @@ use crate::{
     wire::{Fetch, FetchMode, FetchResult, TaskId},
 };
 
+/// A pool can offer expired spares without the directory, so a transaction waits this long even if that is unavailable.
 const SPARE_VAT_TIMEOUT: Duration = Duration::from_secs(10);
 
 impl Executor {
@@ -187,11 +188,15 @@ impl Executor {
             if let Some(failure) = context.host.placement.get_spare_refusal(replica_count).cloned() {
                 return self.fail(context, transaction, failure);
             }
-            if is_late {
+            let health = context.services.router.probe_timeline(context.host, TimelineId::DIRECTORY);
+            // A handler is only deferred.
+            if is_late && (health == Health::Unavailable || transaction.is_delivery()) {
                 transaction.reads.has_vat_timeout = true;
                 return self.fail(context, transaction, describe_unavailable(TimelineId::DIRECTORY));
             }
-            context.services.router.probe_timeline(context.host, TimelineId::DIRECTORY);
+            if is_late && let Err(failure) = transaction.check_deadline(context.host) {
+                return self.refuse(context, transaction, failure);
+            }
         }
         self.continue_round(context, transaction, round);
     }

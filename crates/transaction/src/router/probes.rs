@@ -19,6 +19,8 @@ use crate::{
 const MAX_PARKED_REQUESTS: usize = 4096;
 /// A probe ends when nobody has asked about its timeline for this long.
 const PROBE_IDLE_TIMEOUT: Duration = Duration::from_secs(30);
+/// An ordinary election ends sooner. The clients report an outage after 1.5 s without a leader.
+const SLOW_ELECTION_TIME: Duration = Duration::from_millis(250);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Health {
@@ -110,6 +112,27 @@ impl Router {
     /// Returns true if neither a probe nor the failure detector has any evidence against `timeline`.
     pub fn is_presumed_healthy(&self, host: &Host, timeline: TimelineId) -> bool {
         self.get_health(timeline) == Health::Healthy && has_reachable_majority(host, timeline)
+    }
+
+    /// Returns true if `vat` has lacked a leader for [`SLOW_ELECTION_TIME`], and a majority has reported an election or has
+    /// elected this node. The local replica's state only starts the probe, since it can be due to its link to the leader.
+    ///
+    /// If that majority is lost, it stays true until clients have got this node's refusal, which precedes their own.
+    pub fn check_slow_election(&mut self, host: &mut Host, vat: TimelineId) -> bool {
+        // No probe refuses the requests to the directory.
+        let is_electing = vat != TimelineId::DIRECTORY && host.timelines.is_electing(vat);
+        if is_electing {
+            self.probe_timeline(host, vat);
+        }
+        let Some(probe) = self.probes.get(&vat) else { return false };
+        let (now, status) = (host.now.monotonic, host.timelines.get_leader_status(vat));
+        let is_current = match probe.no_quorum_since.filter(|_| status == LeaderStatus::NoQuorum) {
+            Some(time) => now < time + self.timeouts.missing_quorum * 2 + self.timeouts.poll_interval,
+            None => (is_electing || status == LeaderStatus::NoQuorum) && probe.health != Health::Unavailable,
+        };
+        is_current
+            && now >= probe.started_at + SLOW_ELECTION_TIME
+            && (probe.election_reported_at > probe.started_at || status == LeaderStatus::Known(self.node))
     }
 
     /// Returns the presumed leader of `timeline`, if it has said itself that it serves.
