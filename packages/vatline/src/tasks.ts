@@ -3,7 +3,8 @@
 // A task is waiting for a timer, or ready. Claims, renewals and retries all make it wait. Only timers and the worker's calls use the
 // ready list, so the transactions that enqueue tasks conflict neither with each other nor with workers.
 //
-// The row of a task is written once. Its state has a small row of its own, so that no later step depends on the size of an input.
+// The row of a task is written once. From the end of its first wait, its state has a small row of its own, so that no step for a
+// batch depends on the size of the inputs.
 
 import { Persistent, PersistentMap, cancelTimer, facet, getRef, revoke, send, sendLater, type Ref } from "vatline";
 
@@ -36,7 +37,7 @@ export interface TaskReport<Output> {
   outcome: TaskOutcome<Output>;
 }
 
-/** Its `attempt` and `waitId` are the state of a task that release 0.4.0 has stored, until that has a row. */
+/** Its `attempt` and `waitId` are its state until that has a row. */
 interface Task<Input> extends ClaimedTask<Input> {
   replyTo: Ref | undefined;
   replyMethod: string;
@@ -74,6 +75,7 @@ export class TaskQueue<Input = unknown, Output = unknown> extends Persistent {
   private readyIds = new PersistentMap<number, string>();
   private readyStart = 0;
   private readyEnd = 0;
+  /** `enqueueTask` must not use it: its creation would be a race between the first tasks of a transaction. */
   #states?: PersistentMap<string, TaskState>;
 
   /** Returns the id of the task, which exists only if the transaction commits. The id is also its idempotency key. */
@@ -82,8 +84,7 @@ export class TaskQueue<Input = unknown, Output = unknown> extends Persistent {
     const [id, { replyTo, replyMethod = "handleTaskOutcome", timeoutMs }] = [crypto.randomUUID(), options];
     const timeoutTimer = timeoutMs === undefined ? undefined : sendLater(this.#getSelf(), timeoutMs).reportTimeout(id);
     const reservationTimer = replyTo ? sendLater(this.#getSelf(), RESERVATION_DELAY_MS).reserveVatlineMethod(replyTo, replyMethod) : undefined;
-    this.tasks.set(id, { id, input, attempt: 0, replyTo, replyMethod, timeoutTimer, reservationTimer, waitId: undefined });
-    this.#delayTasks([{ id, attempt: 0 }], 1, false);
+    this.tasks.set(id, { id, input, attempt: 0, replyTo, replyMethod, timeoutTimer, reservationTimer, waitId: this.#startWait([id], 1) });
     return id;
   }
 
@@ -130,7 +131,7 @@ export class TaskQueue<Input = unknown, Output = unknown> extends Persistent {
     for (const [index, { id, attempt }] of states.entries()) {
       const task = rows[index]!;
       // Release 0.4.0 accepted such an input.
-      if (attempt === 0 && exceedsDepth(task.input, MAX_INPUT_DEPTH)) await this.#finishTask(task, { status: "failed", message: DEPTH_MESSAGE });
+      if (attempt === 0 && exceedsDepth(task.input, MAX_INPUT_DEPTH)) await this.#rejectTask(task);
       else tasks.push({ id, input: task.input, attempt: attempt + 1 });
     }
     this.#delayTasks(tasks, Math.min(leaseMs, MAX_LEASE_MS), true);
@@ -178,12 +179,23 @@ export class TaskQueue<Input = unknown, Output = unknown> extends Persistent {
     (send(replyTo) as unknown as Record<string, (...args: unknown[]) => void>)[replyMethod]!(id, outcome);
   }
 
+  /** For the queue's own messages. Its dead letter keeps the input. */
+  reportUnclaimableTask(id: string, _input: unknown): void {
+    throw new RangeError(`the task with id=${id} has not run: ${DEPTH_MESSAGE}`);
+  }
+
   /** For the queue's own timers. The engine turns one to this method into the reservation of `replyMethod`. */
   reserveVatlineMethod(_replyTo: Ref, _replyMethod: string): void {}
 
   async #finishTask(task: Task<Input>, outcome: TaskOutcome<unknown>): Promise<void> {
     await this.#deleteTask(task);
     this.#sendOutcome(task, outcome);
+  }
+
+  /** Ends a task whose input no claim can return. */
+  async #rejectTask(task: Task<Input>): Promise<void> {
+    await this.#finishTask(task, { status: "failed", message: DEPTH_MESSAGE });
+    if (!task.replyTo) send(this.#getSelf()).reportUnclaimableTask(task.id, task.input);
   }
 
   #sendOutcome({ id, replyTo, replyMethod, reservationTimer }: Task<Input>, outcome: TaskOutcome<unknown>): void {
@@ -211,11 +223,18 @@ export class TaskQueue<Input = unknown, Output = unknown> extends Persistent {
 
   #delayTasks(tasks: { id: string; attempt: number }[], delayMs: number, isLeased: boolean): void {
     for (let start = 0; start < tasks.length; start += MAX_BATCH_SIZE) {
-      const [batch, waitId] = [tasks.slice(start, start + MAX_BATCH_SIZE), Math.random()];
+      const batch = tasks.slice(start, start + MAX_BATCH_SIZE);
+      const waitId = this.#startWait(batch.map(({ id }) => id), delayMs);
       for (const { id, attempt } of batch) this.#storeState({ id, attempt, waitId, isLeased });
-      // Unlike a message, a timer locks no channel.
-      send(this.#getSelf(), { delayMs: Math.max(delayMs, 1) }).endWait(batch.map(({ id }) => id), waitId);
     }
+  }
+
+  /** Returns the `waitId` that the state of each task must have. */
+  #startWait(ids: string[], delayMs: number): number {
+    const waitId = Math.random();
+    // Unlike a message, a timer locks no channel.
+    send(this.#getSelf(), { delayMs: Math.max(delayMs, 1) }).endWait(ids, waitId);
+    return waitId;
   }
 
   async #deleteTask({ id, timeoutTimer, reservationTimer }: Task<Input>): Promise<void> {

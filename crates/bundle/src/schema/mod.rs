@@ -229,6 +229,12 @@ impl FieldShape {
         Vec::from_iter(self.list_contents().iter().map(Content::to_string)).join(" | ")
     }
 
+    /// Returns whether code relies on the type of its entries. A built-in class only passes a caller's values on, and no
+    /// application can convert them. So only a dry run checks those, and one of an earlier type cannot stop the object.
+    pub fn has_interpreted_entries(&self) -> bool {
+        !self.is_built_in
+    }
+
     pub fn has_collection(&self) -> bool {
         self.list_contents().iter().any(Content::is_collection)
     }

@@ -43,6 +43,7 @@ mod sandbox;
 mod split_jobs;
 mod stored_types;
 mod string_fill;
+mod tasks;
 mod try_call;
 mod upgrades;
 mod values;

@@ -72,6 +72,7 @@ impl ClassUpgrades {
         let (header, retyped_collections) = match (generations, &legacy) {
             (Some(generations), _) => {
                 let fields = bundle.schema.declarations[class_index].fields.iter();
+                let fields = fields.filter(|field| field.has_interpreted_entries());
                 (
                     header,
                     fields.filter(|field| generations.retyped_collections.contains(&field.name)).cloned().collect(),

@@ -88,6 +88,7 @@ impl<'r, 'a> TypeChecker<'r, 'a> {
     /// Checks the first and the last entry. Keys are sorted by type, and a lookup would miss one of another type.
     fn verify_outer_entries(&self, attachment: &Attachment, field: &FieldShape, options: CheckOptions) -> JsResult<()> {
         if attachment.descriptor.get_collection_id().is_none()
+            || !field.has_interpreted_entries()
             || self.runner.is_speculative()
             || self.runner.get_count(attachment) == 0
         {

@@ -1,0 +1,104 @@
+//! Task queues across deploys, and in concurrent async functions.
+
+use vatline_model::{ErrorCode, Reference};
+use vatline_value::Value;
+
+use crate::{backfills::describe_bundle, cluster::*, harness::*};
+
+fn format_source(input_type: &str) -> String {
+    let members = format!("createQueue() {{ return create(TaskQueue<{input_type}, string>, []); }}");
+    format!("import {{ TaskQueue }} from 'vatline/tasks'; {}", format_item(&members))
+}
+
+fn create_queue(cluster: &mut Cluster) -> Reference {
+    let item = cluster.create_item();
+    cluster.harness.call_on(item, "createQueue", &[]).unwrap().as_reference().unwrap()
+}
+
+/// Delivers the pending messages and timers to `method`.
+fn deliver_messages(cluster: &mut Cluster, method: &str) {
+    let messages = cluster.harness.store.messages.extract_if(.., |(message, _)| message.method == method);
+    for (message, _) in messages.collect::<Vec<_>>() {
+        cluster.deliver_message(message).unwrap();
+    }
+}
+
+/// Claims the ready tasks, reports them as succeeded, and returns their inputs.
+fn run_tasks(cluster: &mut Cluster, queue: Reference) -> Vec<serde_json::Value> {
+    deliver_messages(cluster, "endWait");
+    let claim = cluster.harness.call_on(queue, "claimTasks", &[parse_json("64"), parse_json("1000")]).unwrap();
+    let tasks = claim.to_json()["tasks"].as_array().unwrap().clone();
+    for task in &tasks {
+        let report = format!(r#"[{{"id": {}, "attempt": 1, "outcome": {{"status": "succeeded", "value": ""}}}}]"#, task["id"]);
+        cluster.harness.call_on(queue, "reportTasks", &[parse_json(&report)]).unwrap();
+    }
+    tasks.iter().map(|task| task["input"].clone()).collect()
+}
+
+#[test]
+fn a_task_that_is_enqueued_after_the_dry_run_runs_as_it_was_enqueued() {
+    for (earlier_type, late_input) in
+        [("{ to: string } | { phone: string }", r#"{"phone":"1"}"#), ("{ to?: string }", r#"{"phone":"1","to":"bob"}"#)]
+    {
+        for backlog_count in [0, 40] {
+            let mut cluster = Cluster::new(&format_source(earlier_type));
+            let queue = create_queue(&mut cluster);
+            for _ in 0..backlog_count {
+                cluster.harness.call_on(queue, "enqueueTask", &[parse_json(r#"{"to": "ada"}"#)]).unwrap();
+            }
+            cluster.accepted_changes = vec!["TaskQueue.tasks".into()];
+            let source = format_source("{ to: string }");
+            cluster.check_deploy(&source).unwrap();
+            cluster.harness.call_on(queue, "enqueueTask", &[parse_json(late_input)]).unwrap();
+            assert!(cluster.check_deploy(&source).is_err());
+
+            cluster.deploy(&source);
+            let inputs = run_tasks(&mut cluster, queue);
+            assert_eq!((inputs.len(), inputs.last()), (backlog_count + 1, Some(&parse_json(late_input).to_json())));
+            expect_json(cluster.harness.call_on(queue, "getTaskCount", &[]), "0");
+        }
+    }
+}
+
+#[test]
+fn the_first_tasks_of_a_queue_do_not_race() {
+    let mut harness = Harness::new(
+        "import { TaskQueue } from 'vatline/tasks';
+        export default class Root extends Persistent {
+          count = 0;
+          createQueue() { return create(TaskQueue<number, string>, []); }
+          enqueueTasks(queue: Ref<TaskQueue>) {
+            return Promise.all([true, false].map(async (isDelayed) => {
+              const number = ++this.count;
+              if (isDelayed) await queue.getReadyPosition();
+              await queue.enqueueTask(number);
+            }));
+          }
+        }",
+    );
+    let queue = harness.call_for_reference("createQueue", &[]);
+    harness.call("enqueueTasks", &[queue.into()]).unwrap();
+    assert_eq!(run_tasks(&mut Cluster { harness, accepted_changes: Vec::new() }, queue), [2, 1]);
+}
+
+#[test]
+fn a_stored_input_that_no_claim_can_return_leaves_a_dead_letter() {
+    let source = "import { TaskQueue } from 'vatline/tasks';
+        export default class Root extends Persistent { createQueue() { return create(TaskQueue, []); } }";
+    let (mut harness, mut bundle) = (Harness::new(source), compile_source(source));
+    // Release 0.4.0 has no such check in `enqueueTask`.
+    for module in &mut bundle.modules {
+        module.code = module.code.replace("throw new RangeError(DEPTH_MESSAGE)", "{}");
+    }
+    let plan = harness.plan_deploy(&describe_bundle(&bundle), vatline_bundle::DeployMode::Ordinary, &[]);
+    harness.install_application(plan.unwrap().application);
+    let queue = harness.call_for_reference("createQueue", &[]);
+    let input = parse_json(&format!("{}{}", "[".repeat(99), "]".repeat(99)));
+    let id = harness.call_on(queue, "enqueueTask", std::slice::from_ref(&input)).unwrap();
+
+    let mut cluster = Cluster { harness, accepted_changes: Vec::new() };
+    assert!(run_tasks(&mut cluster, queue).is_empty());
+    let (message, _) = cluster.harness.store.messages.pop().expect("the task leaves a message");
+    assert_eq!(message.arguments, Value::encode_array(&[id, input]).unwrap());
+    expect_failure(cluster.deliver_message(message), ErrorCode::ApplicationError, "max_depth=97");
+}
