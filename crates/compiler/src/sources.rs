@@ -6,6 +6,7 @@ use std::{
 };
 
 use oxc_resolver::{Resolution, ResolveError, ResolveOptions, Resolver};
+use vatline_model::{ClusterVersion, SupportedVersions};
 
 use crate::{CompileError, graph::Meaning};
 
@@ -19,6 +20,11 @@ pub(crate) trait Sources {
     fn resolve_import(&self, importer: &str, specifier: &str, meaning: Meaning) -> Result<String, String>;
 
     fn read_module(&mut self, name: &str) -> Result<String, String>;
+
+    /// Selects the sources of the embedded modules.
+    fn get_cluster_version(&self) -> ClusterVersion {
+        SupportedVersions::THIS_RELEASE.newest
+    }
 }
 
 pub(crate) struct DiskSources {
@@ -26,6 +32,7 @@ pub(crate) struct DiskSources {
     entry_path: PathBuf,
     resolver: Resolver,
     read_paths: Vec<PathBuf>,
+    pub cluster_version: ClusterVersion,
 }
 
 impl DiskSources {
@@ -34,7 +41,8 @@ impl DiskSources {
             CompileError::for_file(entry_path.display().to_string(), format!("cannot read the file: {error}"))
         })?;
         let base_directory = entry_path.parent().unwrap_or(&entry_path).to_owned();
-        Ok(Self { base_directory, entry_path, resolver: create_resolver(), read_paths: Vec::new() })
+        let cluster_version = SupportedVersions::THIS_RELEASE.newest;
+        Ok(Self { base_directory, entry_path, resolver: create_resolver(), read_paths: Vec::new(), cluster_version })
     }
 
     pub fn into_read_paths(self) -> Vec<PathBuf> {
@@ -75,6 +83,10 @@ impl DiskSources {
 }
 
 impl Sources for DiskSources {
+    fn get_cluster_version(&self) -> ClusterVersion {
+        self.cluster_version
+    }
+
     fn get_entry_name(&self) -> String {
         self.get_module_name(&self.entry_path)
     }

@@ -78,6 +78,11 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     let client = cluster.create_operator_client()?.with_timeout(DEPLOY_TIMEOUT);
     let bundle = compile_with_warnings(&entry_path).result?;
     let mut application = build_application(&bundle)?;
+    let ClusterStatus { deploy, nodes, cluster_version, .. } =
+        ask_directory(&client, DirectoryRequest::GetStatus).await?;
+    if let Some(earlier_bundle) = compile_before_finalization(&entry_path, cluster_version)? {
+        application = build_application(&earlier_bundle)?;
+    }
     for conversion in &conversions {
         let (generation, earlier_path) = (conversion.split_once('='))
             .with_context(|| format!("--convert {conversion} must have the form GENERATION=EARLIER.ts"))?;
@@ -86,7 +91,6 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     }
     engine_memory::check_engine_memory(&client, &application).await?;
     if bundle.schema.lacks_query_list {
-        let ClusterStatus { deploy, nodes, .. } = ask_directory(&client, DirectoryRequest::GetStatus).await?;
         check_query_comparison(
             deploy,
             nodes.iter().filter_map(|node| Some((node.member.id, node.supported_versions?))),
@@ -155,6 +159,21 @@ pub fn compile_with_warnings(entry_path: &Path) -> vatline_compiler::Compilation
         eprintln!("warning: {}\n", warning.rendered);
     }
     compilation
+}
+
+/// Returns the bundle that replaces that of [`compile_with_warnings`] while the nodes can return to release 0.4.0.
+pub fn compile_before_finalization(
+    entry_path: &Path,
+    cluster_version: ClusterVersion,
+) -> anyhow::Result<Option<Bundle>> {
+    if cluster_version > ClusterVersion::FIRST {
+        return Ok(None);
+    }
+    eprintln!(
+        "At cluster_version={cluster_version}, jobs and tasks keep the code of release 0.4.0. Deploy again after `vatline upgrade \
+         finalize`."
+    );
+    Ok(Some(vatline_compiler::compile_file_for_cluster(entry_path, cluster_version)?))
 }
 
 /// Loads `bundle` in a local engine first, so that an error in its top-level code never reaches the cluster.

@@ -52,15 +52,33 @@ fn check_cluster(cluster: &TestCluster, fixture: &Path) {
     assert_eq!(state, expected);
 }
 
-#[test]
-fn a_data_directory_of_the_fourth_release_opens_whole() {
+fn start_stored_cluster() -> (TestCluster, TempDir) {
     let (cluster, fixture) = (TestCluster::new(), unpack_fixture());
     cluster.adopt_data_directories(fixture.path(), &[fixture.path().join("data")], "");
     let config_path = cluster.path.join("nodes/1/node.toml");
     fs::write(&config_path, format!("shard_count = 2\n{}", fs::read_to_string(&config_path).unwrap())).unwrap();
     crate::disk_state::start_and_accept_rollback(&cluster);
+    (cluster, fixture)
+}
+
+#[test]
+fn a_data_directory_of_the_fourth_release_opens_whole() {
+    let (cluster, fixture) = start_stored_cluster();
     cluster.run(&["upgrade", "finalize"]);
     check_cluster(&cluster, fixture.path());
+}
+
+#[test]
+fn a_deploy_keeps_the_classes_of_the_fourth_release_until_the_finalization() {
+    let (cluster, fixture) = start_stored_cluster();
+    check_cluster(&cluster, fixture.path());
+    // Only the current class has this method.
+    let queue = cluster.run(&["call", "root", "getQueue"]);
+    let arguments = ["call", &queue, "reportUnclaimableTask", "\"id\"", "1"];
+    assert!(cluster.run_failing(&arguments).contains("method_not_allowed"));
+    cluster.run(&["upgrade", "finalize"]);
+    cluster.run(&["deploy", &format!("{FIXTURE_DIRECTORY}/app.ts")]);
+    assert!(cluster.run_failing(&arguments).contains("has not run"));
 }
 
 #[test]

@@ -29,7 +29,8 @@ fn run_tasks(cluster: &mut Cluster, queue: Reference) -> Vec<serde_json::Value> 
     let claim = cluster.harness.call_on(queue, "claimTasks", &[parse_json("64"), parse_json("1000")]).unwrap();
     let tasks = claim.to_json()["tasks"].as_array().unwrap().clone();
     for task in &tasks {
-        let report = format!(r#"[{{"id": {}, "attempt": 1, "outcome": {{"status": "succeeded", "value": ""}}}}]"#, task["id"]);
+        let report =
+            format!(r#"[{{"id": {}, "attempt": 1, "outcome": {{"status": "succeeded", "value": ""}}}}]"#, task["id"]);
         cluster.harness.call_on(queue, "reportTasks", &[parse_json(&report)]).unwrap();
     }
     tasks.iter().map(|task| task["input"].clone()).collect()
