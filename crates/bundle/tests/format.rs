@@ -85,6 +85,7 @@ fn create_fields() -> Vec<FieldShape> {
             is_asserted: false,
             alternatives: None,
             is_built_in: false,
+            instantiations: Vec::new(),
         })
         .into()
 }

@@ -113,7 +113,15 @@ fn describe_class<'a>(
                     && matches!(&content, Content::Value(value) if !value.accepts_undefined(ValueType::ROOT));
                 let origin = if is_required { FieldOrigin::Constructor } else { FieldOrigin::None };
                 let alternatives = Some(alternatives);
-                fields.push(FieldShape { name, origin, content, is_asserted: is_required, alternatives, is_built_in });
+                fields.push(FieldShape {
+                    name,
+                    origin,
+                    content,
+                    is_asserted: is_required,
+                    alternatives,
+                    is_built_in,
+                    instantiations: Vec::new(),
+                });
             }
         }
     }
@@ -325,7 +333,27 @@ impl<'a> FieldDescriber<'a, '_> {
             (false, false) => FieldOrigin::Constructor,
         };
         let alternatives = Some(self.describe_alternatives(syntax.variable, &assigned_values));
-        FieldShape { name, origin, content, is_asserted, alternatives, is_built_in: self.is_built_in() }
+        let is_built_in = self.is_built_in();
+        let instantiations = match is_built_in && content.is_collection() {
+            true => self.describe_instantiations(syntax.variable),
+            false => Vec::new(),
+        };
+        FieldShape { name, origin, content, is_asserted, alternatives, is_built_in, instantiations }
+    }
+
+    /// Returns [`FieldShape::instantiations`].
+    fn describe_instantiations(&self, variable: Variable<'a>) -> Vec<Content> {
+        let use_count = self.evaluate_exactly(|builder| builder.list_uses(self.class).len());
+        if use_count < 2 || self.class.declaration.type_parameters.is_none() {
+            return Vec::new();
+        }
+        let describe_use = |index| {
+            self.evaluate_exactly(|builder| {
+                builder.enter_instantiation(self.class, Some(index));
+                builder.describe_field_alternatives(self.owner, variable, &[])
+            })
+        };
+        (0..use_count).flat_map(describe_use).filter(Content::is_collection).collect()
     }
 
     fn describe_content(&mut self, variable: Variable<'a>, assigned_values: &[&'a Expression<'a>]) -> Content {

@@ -212,7 +212,15 @@ impl Details {
                 }
                 StoredContent::List(element) => Content::List(self.convert_type(element)),
             };
-            FieldShape { name, origin, content, is_asserted: false, alternatives: None, is_built_in: false }
+            FieldShape {
+                name,
+                origin,
+                content,
+                is_asserted: false,
+                alternatives: None,
+                is_built_in: false,
+                instantiations: Vec::new(),
+            }
         };
         fields.into_iter().map(convert_field).collect()
     }

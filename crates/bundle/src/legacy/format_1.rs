@@ -85,6 +85,7 @@ fn derive_declaration(class: &Class, lineage: &[ClassBody]) -> Declaration {
         fields.push(FieldShape {
             alternatives: None,
             is_built_in: false,
+            instantiations: Vec::new(),
             name: name.to_owned(),
             origin: if initializer.is_some() { FieldOrigin::Initializer } else { FieldOrigin::None },
             content: Content::Value(ValueType::new_unknown()),

@@ -122,7 +122,8 @@ impl Planner<'_> {
                     Some(path) if self.request.accepts_change(path) => None,
                     Some(path) => Some(format!(
                         "{description}, by the type arguments in all calls of `create`; if every stored object is to have that \
-                         type, confirm with `{}`, and the dry run checks their values",
+                         type, confirm with `{}`, and the dry run checks their values. It accepts the type of any of those \
+                         calls, so first remove the values of each call that has changed, such as its unfinished tasks",
                         format_acceptance(path)
                     )),
                     None => Some(format!(

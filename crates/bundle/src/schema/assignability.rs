@@ -37,6 +37,41 @@ pub(crate) fn can_read_field(
         || expected_counters.is_empty()
         || (counters.len() == expected_counters.len() && counters.into_iter().zip(expected_counters).all(can_read)))
         && stored_contents.iter().all(|content| expected_contents.iter().any(|other| can_read((content, other))))
+        && have_distinct_successors(&stored.instantiations, &expected.instantiations, |content, other| {
+            can_read((content, other))
+        })
+}
+
+/// Returns whether `can_read` pairs each element of the shorter list with an element of its own in the other. If not, a call
+/// of `create` has changed its type arguments, although those of another call may still describe its values.
+fn have_distinct_successors<'a>(
+    stored: &'a [Content],
+    expected: &'a [Content],
+    can_read: impl Fn(&'a Content, &'a Content) -> bool,
+) -> bool {
+    /// Searches for an augmenting path from the stored element `index`.
+    fn assign_successor(
+        index: usize,
+        successors: &[Vec<usize>],
+        owners: &mut [Option<usize>],
+        visited: &mut BTreeSet<usize>,
+    ) -> bool {
+        for &successor in &successors[index] {
+            if visited.insert(successor)
+                && owners[successor].is_none_or(|owner| assign_successor(owner, successors, owners, visited))
+            {
+                owners[successor] = Some(index);
+                return true;
+            }
+        }
+        false
+    }
+    let list_successors = |content| (0..expected.len()).filter(|&index| can_read(content, &expected[index])).collect();
+    let (successors, mut owners): (Vec<Vec<usize>>, _) =
+        (stored.iter().map(list_successors).collect(), vec![None; expected.len()]);
+    let pairs =
+        (0..stored.len()).filter(|&index| assign_successor(index, &successors, &mut owners, &mut BTreeSet::new()));
+    pairs.count() == stored.len().min(expected.len())
 }
 
 /// Returns the alternatives of both fields if both have them, and otherwise the content that every release records.

@@ -102,6 +102,9 @@ pub struct FieldShape {
     /// Whether a class of a `vatline:` module declares it. Those store nothing that they do not declare.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_built_in: bool,
+    /// For a collection of a built-in class with several calls of `create`, its content under the type arguments of each.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub instantiations: Vec<Content>,
 }
 
 /// Where a field's first value comes from.

@@ -75,10 +75,10 @@ fn a_deploy_keeps_the_classes_of_the_fourth_release_until_the_finalization() {
     // Only the current class has this method.
     let queue = cluster.run(&["call", "root", "getQueue"]);
     let arguments = ["call", &queue, "reportUnclaimableTask", "\"id\"", "1"];
-    assert!(cluster.run_failing(&arguments).contains("method_not_allowed"));
+    cluster.assert_failure(&arguments, "method_not_allowed");
     cluster.run(&["upgrade", "finalize"]);
     cluster.run(&["deploy", &format!("{FIXTURE_DIRECTORY}/app.ts")]);
-    assert!(cluster.run_failing(&arguments).contains("has not run"));
+    cluster.assert_failure(&arguments, "has not run");
 }
 
 #[test]

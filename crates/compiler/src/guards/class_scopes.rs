@@ -18,6 +18,11 @@ use crate::{
 impl<'a> GuardBuilder<'a, '_> {
     /// Must precede the description of the members of `class`, including the inherited ones.
     pub fn enter_class(&mut self, class: &PersistentClass<'a>) {
+        self.enter_instantiation(class, None);
+    }
+
+    /// Like [`Self::enter_class`]. With `use_index`, it binds the type arguments of only that element of [`Self::list_uses`].
+    pub fn enter_instantiation(&mut self, class: &PersistentClass<'a>, use_index: Option<usize>) {
         self.class_scopes.clear();
         for &(module_index, owner) in &class.lineage {
             let mut scope = Scope { class_name: Some(get_class_name(owner)), ..Scope::for_module(module_index) };
@@ -35,7 +40,7 @@ impl<'a> GuardBuilder<'a, '_> {
                                 .defer_annotation(parameter.default.as_ref().or(parameter.constraint.as_ref()), &scope),
                         }
                     }
-                    None => self.defer_created_types(class, (index, parameter), &scope),
+                    None => self.defer_created_types(class, use_index, (index, parameter), &scope),
                 };
                 scope.type_arguments.push((parameter.name.name.as_str(), argument));
             }
@@ -48,14 +53,8 @@ impl<'a> GuardBuilder<'a, '_> {
         self.class_scopes.iter().find(|(class, _)| ptr::eq(*class, owner)).expect("the class is entered").1.clone()
     }
 
-    /// Returns the union of the arguments with which the application instantiates the type parameter at `index`.
-    fn defer_created_types(
-        &mut self,
-        class: &PersistentClass<'a>,
-        (index, parameter): (usize, &'a TSTypeParameter<'a>),
-        scope: &Scope<'a>,
-    ) -> GuardId {
-        let default = parameter.default.as_ref().filter(|_| !has_generic_constructor(self.graph, class));
+    /// Returns the module index and the written type arguments of each expression that can create objects of `class`.
+    pub fn list_uses(&self, class: &PersistentClass<'a>) -> Vec<(usize, &'a [TSType<'a>])> {
         let mut finder = UseFinder { graph: self.graph, class: class.declaration, module_index: 0, uses: Vec::new() };
         for module in self.graph.list_runtime_modules().filter(|module| !module.is_library) {
             finder.module_index = module.index;
@@ -64,7 +63,21 @@ impl<'a> GuardBuilder<'a, '_> {
         if finder.uses.is_empty() {
             finder.uses.push((0, &[]));
         }
-        let members = finder.uses.into_iter().map(|(module_index, arguments)| match arguments.get(index) {
+        finder.uses
+    }
+
+    /// Returns the union of the arguments with which the application instantiates the type parameter at `index`.
+    fn defer_created_types(
+        &mut self,
+        class: &PersistentClass<'a>,
+        use_index: Option<usize>,
+        (index, parameter): (usize, &'a TSTypeParameter<'a>),
+        scope: &Scope<'a>,
+    ) -> GuardId {
+        let default = parameter.default.as_ref().filter(|_| !has_generic_constructor(self.graph, class));
+        let uses = self.list_uses(class);
+        let uses = use_index.map_or(&uses[..], |index| &uses[index..=index]);
+        let members = uses.iter().map(|&(module_index, arguments)| match arguments.get(index) {
             Some(argument)
                 if uses_type_parameter(&self.graph.modules[module_index], |finder| finder.visit_ts_type(argument)) =>
             {

@@ -103,3 +103,23 @@ fn a_stored_input_that_no_claim_can_return_leaves_a_dead_letter() {
     assert_eq!(message.arguments, Value::encode_array(&[id, input]).unwrap());
     expect_failure(cluster.deliver_message(message), ErrorCode::ApplicationError, "max_depth=97");
 }
+
+#[test]
+fn a_change_of_one_input_needs_a_confirmation_although_another_queue_keeps_its_type() {
+    let format_queues = |types: &[&str]| {
+        let calls = types.iter().map(|input_type| format!("await create(TaskQueue<{input_type}, string>, [])"));
+        let members = format!("async createQueue() {{ return ({}); }}", Vec::from_iter(calls).join(", "));
+        format!("import {{ TaskQueue }} from 'vatline/tasks'; {}", format_item(&members))
+    };
+    let user = "{ userId: string }";
+    let mut cluster = Cluster::new(&format_queues(&[user, user, "number"]));
+    create_queue(&mut cluster);
+    for types in [&["number", user, user][..], &[user, "number | string"], &[user, "string", user, "number"]] {
+        assert_eq!(cluster.plan_deploy(&format_queues(types)).err(), None, "{types:?}");
+    }
+    for changed_type in ["{ address: string }", "{ userId: string; address: string }", "number"] {
+        cluster.expect_refusal(&format_queues(&[changed_type, user, "number"]), "`--accept-change TaskQueue.tasks`");
+    }
+    cluster.accepted_changes = vec!["TaskQueue.tasks".into()];
+    cluster.deploy(&format_queues(&["{ address: string }", user, "number"]));
+}
