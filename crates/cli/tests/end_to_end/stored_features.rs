@@ -71,13 +71,14 @@ fn a_data_directory_of_the_fourth_release_opens_whole() {
 #[test]
 fn a_deploy_keeps_the_classes_of_the_fourth_release_until_the_finalization() {
     let (cluster, fixture) = start_stored_cluster();
-    check_cluster(&cluster, fixture.path());
+    fs::copy(fixture.path().join("root.token"), cluster.path.join("root.token")).unwrap();
+    cluster.run(&["deploy", &format!("{FIXTURE_DIRECTORY}/app.ts")]);
     // Only the current class has this method.
     let queue = cluster.run(&["call", "root", "getQueue"]);
     let arguments = ["call", &queue, "reportUnclaimableTask", "\"id\"", "1"];
     cluster.assert_failure(&arguments, "method_not_allowed");
     cluster.run(&["upgrade", "finalize"]);
-    cluster.run(&["deploy", &format!("{FIXTURE_DIRECTORY}/app.ts")]);
+    check_cluster(&cluster, fixture.path());
     cluster.assert_failure(&arguments, "has not run");
 }
 
