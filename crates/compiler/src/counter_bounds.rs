@@ -75,19 +75,18 @@ impl<'a> BoundDescriber<'a, '_> {
         Bound::Absent
     }
 
-    /// Identifies `source` with the code and the constructor's variables that it uses. A bare parameter or field is the
+    /// Identifies `source` with the code and the method's variables that it uses. A bare parameter or field is the
     /// object's own data, and does not count.
     fn hash_bound(&self, index: usize, source: &'a Expression<'a>) -> Bound {
-        let mut constructor = Variables::default();
+        let mut variables = Variables::default();
         list_methods(self.owner)
-            .filter(|method| method.kind == MethodDefinitionKind::Constructor && index == self.module_index)
-            .filter(|method| method.span.contains_inclusive(source.span()))
-            .for_each(|method| constructor.visit_method_definition(method));
+            .filter(|method| index == self.module_index && method.span.contains_inclusive(source.span()))
+            .for_each(|method| variables.visit_method_definition(method));
         let (mut pending, mut hashes) = (vec![source], Vec::new());
         while let Some(source) = pending.pop() {
             let mut used = Variables::default();
             used.visit_expression(source);
-            let definitions = constructor.values.extract_if(.., |(name, _)| used.names.contains(name));
+            let definitions = variables.values.extract_if(.., |(name, _)| used.names.contains(name));
             pending.extend(definitions.map(|(_, value)| value));
             let names =
                 NameCollector::new(self.graph, self.class, (index, self.owner)).collect_names(Code::Expression(source));

@@ -22,4 +22,4 @@ they reach through `this`, always count. `keyof` of a class uses only names, and
 
 ## Costs and limits
 
-A type that uses all members still changes when the class gains one, or when a parameter or an unannotated initializer is edited.
+Other edits still counted as changes: see [code-edit-changes-field-type.md](code-edit-changes-field-type.md).

@@ -80,8 +80,18 @@ impl FieldDifferences {
                 false => &mut differences.possibly_undeclared_fields,
             };
             optional_fields.extend((may_be_stale && field.origin == FieldOrigin::None).then(|| field.name.clone()));
+            let path = class.describe_field(&field.name);
+            let confirmation = match earlier {
+                Some(earlier) if change.is_some() && super::source_hashes::differs_only_in_hashes(earlier, field) => {
+                    format!(
+                        " (a deploy compares only that source; if the edit keeps the type and the bounds, confirm that with `{}`)",
+                        super::format_acceptance(&path)
+                    )
+                }
+                _ => String::new(),
+            };
             differences.changes.extend(change.map(|(predicate, action)| Change {
-                description: format!("{} {predicate}", class.describe_field(&field.name)),
+                description: format!("{path} {predicate}{confirmation}"),
                 action: action.into(),
                 built_in_path: (field.is_built_in && earlier.is_some()).then(|| class.describe_field(&field.name)),
             }));

@@ -1,8 +1,9 @@
 //! Reads the statements of each `migrate` from the JavaScript of a bundle, which the bundles of every release have.
 //!
-//! A plan only compares their text. The compiler has removed the types, the comments and the formatting.
+//! A plan compares their text, and evaluates comparisons of `fromVersion` with numbers. The compiler has removed the types,
+//! the comments and the formatting.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use oxc::{
     allocator::Allocator,
@@ -10,26 +11,37 @@ use oxc::{
     ast_visit::{Visit, walk},
     parser::Parser,
     span::{GetSpan, SourceType, Span},
-    syntax::identifier::is_identifier_part,
+    syntax::{identifier::is_identifier_part, scope::ScopeFlags},
 };
 
+use super::version_conditions::VersionCondition;
 use crate::{BASE_MIGRATION_PROPERTY, Bundle};
 
 /// By the name of the class that declares the method.
 pub(super) type MigrateMethods = BTreeMap<String, MigrateMethod>;
 
 pub(super) struct MigrateMethod {
-    /// Those at the top level, except calls of `super.migrate`. Each case of a `switch` counts as one.
+    /// Those at the top level, except calls of `super.migrate`. Each case of a `switch` counts as one. They include
+    /// those of the functions and methods of its module to which it passes `fromVersion`.
     pub statements: Vec<MigrateStatement>,
     pub calls_super: bool,
 }
 
-#[derive(PartialEq)]
 pub(super) struct MigrateStatement {
-    /// Without the whitespace outside literals.
+    /// Without the whitespace outside literals and the name of the first parameter, and with all optional braces.
     text: String,
-    /// Whether it uses the first parameter of the method.
+    /// Whether it uses the first parameter of the method, or a variable that is computed from it.
     pub uses_from_version: bool,
+    /// Whether it has no such use, is no declaration, and follows no `return` that depends on that parameter.
+    pub is_unconditional: bool,
+    /// It runs only if that holds.
+    pub condition: VersionCondition,
+}
+
+impl PartialEq for MigrateStatement {
+    fn eq(&self, other: &Self) -> bool {
+        self.text == other.text
+    }
 }
 
 impl MigrateMethod {
@@ -51,61 +63,150 @@ pub(super) fn read_migrate_methods(bundle: &Bundle) -> MigrateMethods {
         if !class_names.is_empty() && module.code.contains("migrate") {
             let allocator = Allocator::default();
             let program = Parser::new(&allocator, &module.code, SourceType::mjs()).parse().program;
-            MethodCollector { code: &module.code, class_names, methods: &mut methods }.visit_program(&program);
+            let mut collector = FunctionCollector { class_name: "", functions: Vec::new() };
+            collector.visit_program(&program);
+            for function in &collector.functions {
+                if function.name == "migrate" && class_names.contains(&function.class_name) {
+                    let method = read_method(&module.code, function, &collector.functions);
+                    methods.insert(function.class_name.into(), method);
+                }
+            }
         }
     }
     methods
 }
 
-struct MethodCollector<'b> {
-    code: &'b str,
-    /// The persistent classes of the module.
-    class_names: Vec<&'b str>,
-    methods: &'b mut MigrateMethods,
+/// A top-level function, or a method. Its `class_name` is empty unless it is an instance method.
+struct NamedFunction<'a> {
+    class_name: &'a str,
+    name: String,
+    parameters: &'a FormalParameters<'a>,
+    statements: &'a [Statement<'a>],
 }
 
-impl<'a> Visit<'a> for MethodCollector<'_> {
-    fn visit_function_body(&mut self, _: &FunctionBody<'a>) {}
+struct FunctionCollector<'a> {
+    class_name: &'a str,
+    functions: Vec<NamedFunction<'a>>,
+}
 
-    fn visit_class(&mut self, class: &Class<'a>) {
-        let Some(id) = class.id.as_ref().filter(|id| self.class_names.contains(&id.name.as_str())) else { return };
-        for element in &class.body.body {
-            if let ClassElement::MethodDefinition(method) = element
-                && !method.r#static
-                && method.key.is_specific_static_name("migrate")
-            {
-                self.methods.insert(id.name.to_string(), read_method(self.code, &method.value));
-            }
-        }
+impl<'a> FunctionCollector<'a> {
+    fn add_function(
+        &mut self,
+        name: Option<String>,
+        parameters: &FormalParameters<'a>,
+        body: Option<&FunctionBody<'a>>,
+    ) {
+        let Some((name, body)) = name.zip(body) else { return };
+        let (parameters, statements) = (self.alloc(parameters), &self.alloc(body).statements[..]);
+        self.functions.push(NamedFunction { class_name: self.class_name, name, parameters, statements });
     }
 }
 
-fn read_method(code: &str, function: &Function) -> MigrateMethod {
-    let parameter = function.params.items.first().and_then(|parameter| parameter.pattern.get_identifier_name());
-    let mut scanner = BodyScanner { parameter_name: parameter.map_or("", |name| name.as_str()), ..Default::default() };
-    let mut statements = Vec::new();
-    for statement in function.body.iter().flat_map(|body| &body.statements) {
-        scanner.visit_statement(statement);
-        if let Statement::SwitchStatement(switch) = statement {
-            let cases = switch.cases.iter();
-            statements.extend(cases.map(|case| scanner.read_statement(code, &[switch.discriminant.span(), case.span])));
-        } else {
-            statements.push(scanner.read_statement(code, &[statement.span()]));
+impl<'a> Visit<'a> for FunctionCollector<'a> {
+    fn visit_function_body(&mut self, _: &FunctionBody<'a>) {}
+
+    fn visit_function(&mut self, function: &Function<'a>, _: ScopeFlags) {
+        self.add_function(function.name().map(|name| name.to_string()), &function.params, function.body.as_deref());
+    }
+
+    fn visit_variable_declarator(&mut self, declarator: &VariableDeclarator<'a>) {
+        let name = declarator.id.get_identifier_name().map(|name| name.to_string());
+        match &declarator.init {
+            Some(Expression::ArrowFunctionExpression(arrow)) => {
+                self.add_function(name, &arrow.params, arrow.get_function_body())
+            }
+            _ => walk::walk_variable_declarator(self, declarator),
         }
+    }
+
+    fn visit_class(&mut self, class: &Class<'a>) {
+        let Some(id) = &class.id else { return };
+        for element in &class.body.body {
+            let ClassElement::MethodDefinition(method) = element else { continue };
+            self.class_name = if method.r#static { "" } else { id.name.as_str() };
+            self.add_function(method.key.name().map(Into::into), &method.value.params, method.value.body.as_deref());
+        }
+        self.class_name = "";
+    }
+}
+
+fn read_method(code: &str, migrate: &NamedFunction, functions: &[NamedFunction]) -> MigrateMethod {
+    let (mut method, mut calls) = read_function(code, migrate, 0);
+    let mut visited_calls = BTreeSet::new();
+    while let Some((name, parameter_index)) = calls.pop() {
+        if name == "migrate" || !visited_calls.insert((name.clone(), parameter_index)) {
+            continue;
+        }
+        let mut callees = Vec::from_iter(functions.iter().filter(|function| function.name == name));
+        if callees.iter().any(|callee| callee.class_name == migrate.class_name) {
+            callees.retain(|callee| callee.class_name == migrate.class_name);
+        }
+        for callee in callees {
+            let (MigrateMethod { statements, .. }, further_calls) = read_function(code, callee, parameter_index);
+            // The others are ordinary code, such as a log line or a function that other methods call too.
+            method.statements.extend(statements.into_iter().filter(|statement| statement.condition.has_comparison()));
+            calls.extend(further_calls);
+        }
+    }
+    method
+}
+
+/// Reads a function whose parameter at `parameter_index` is `fromVersion`. Also returns [`BodyScanner::calls`].
+fn read_function(
+    code: &str,
+    function: &NamedFunction,
+    parameter_index: usize,
+) -> (MigrateMethod, Vec<(String, usize)>) {
+    let parameter = function.parameters.items.get(parameter_index).and_then(|item| item.pattern.get_identifier_name());
+    let parameter_name = parameter.map_or("", |name| name.as_str());
+    let mut scanner = BodyScanner { parameter_name, ..Default::default() };
+    // `reachability` is the condition under which no earlier statement has returned.
+    let (mut statements, mut reachability, mut follows_return) = (Vec::new(), VersionCondition::Unknown, false);
+    for statement in function.statements {
+        scanner.has_return = false;
+        scanner.visit_statement(statement);
+        let parts = match statement {
+            Statement::SwitchStatement(switch) => {
+                Vec::from_iter(switch.cases.iter().enumerate().map(|(index, case)| {
+                    (
+                        vec![switch.discriminant.span(), case.span],
+                        VersionCondition::from_case(switch, index, parameter_name),
+                    )
+                }))
+            }
+            _ => vec![(vec![statement.span()], VersionCondition::from_statement(statement, parameter_name))],
+        };
+        for (spans, condition) in parts {
+            let uses_from_version = spans.iter().any(|&span| scanner.uses_parameter(span));
+            statements.push(MigrateStatement {
+                text: scanner.read_text(code, &spans),
+                uses_from_version,
+                is_unconditional: !uses_from_version && !follows_return && !statement.is_declaration(),
+                condition: reachability.clone().and(condition),
+            });
+        }
+        reachability = reachability.and(VersionCondition::from_early_return(statement, parameter_name));
+        follows_return |= scanner.has_return && scanner.uses_parameter(statement.span());
     }
     statements.retain(|statement| {
         let suffix = statement.text.trim_start_matches("await").strip_prefix("super.migrate");
         suffix.is_none_or(|suffix| suffix.starts_with(is_identifier_part))
     });
-    MigrateMethod { statements, calls_super: scanner.calls_super }
+    (MigrateMethod { statements, calls_super: scanner.calls_super }, scanner.calls)
 }
 
 #[derive(Default)]
 struct BodyScanner<'b> {
     parameter_name: &'b str,
     parameter_uses: Vec<Span>,
-    /// The code that disables a `super.migrate`, in ascending order. It depends on the base classes and on the release.
-    generated_spans: Vec<Span>,
+    /// The variables whose initializers use the parameter.
+    derived_names: Vec<String>,
+    /// What replaces each span in the text, in ascending order. It omits the code that disables a `super.migrate`, which
+    /// depends on the base classes and on the release.
+    replacements: Vec<(Span, &'static str)>,
+    has_return: bool,
+    /// The name of each function that gets the parameter, with the index of that argument.
+    calls: Vec<(String, usize)>,
     /// Strings, regular expressions and the text of templates, in ascending order.
     literal_spans: Vec<Span>,
     calls_super: bool,
@@ -113,24 +214,29 @@ struct BodyScanner<'b> {
 
 impl BodyScanner<'_> {
     /// Joins the visited code at `spans`.
-    fn read_statement(&self, code: &str, spans: &[Span]) -> MigrateStatement {
+    fn read_text(&self, code: &str, spans: &[Span]) -> String {
         let mut parts = Vec::new();
         for span in spans {
             let mut start = span.start;
-            for generated in self.generated_spans.iter().filter(|&&generated| span.contains_inclusive(generated)) {
-                parts.push(Span::new(std::mem::replace(&mut start, generated.end), generated.start));
+            // An inserted brace follows its condition, so it is never at the start of a statement.
+            let is_within = |other: Span| span.contains_inclusive(other) && other.end > span.start;
+            for &(replaced, replacement) in self.replacements.iter().filter(|(other, _)| is_within(*other)) {
+                parts.push((Span::new(std::mem::replace(&mut start, replaced.end), replaced.start), replacement));
             }
-            parts.push(Span::new(start, span.end));
+            parts.push((Span::new(start, span.end), ""));
         }
         let mut text = String::new();
-        for part in parts {
+        for (part, suffix) in parts {
             let characters = part.source_text(code).char_indices().filter(|&(offset, character)| {
                 !character.is_whitespace() || (character != '\r' && self.is_in_literal(part.start + offset as u32))
             });
-            text.extend(characters.map(|(_, character)| character));
+            text.extend(characters.map(|(_, character)| character).chain(suffix.chars()));
         }
-        let contains_use = |span: &Span| self.parameter_uses.iter().any(|&other| span.contains_inclusive(other));
-        MigrateStatement { text, uses_from_version: spans.iter().any(contains_use) }
+        text
+    }
+
+    fn uses_parameter(&self, span: Span) -> bool {
+        self.parameter_uses.iter().any(|&other| span.contains_inclusive(other))
     }
 
     fn is_in_literal(&self, position: u32) -> bool {
@@ -141,7 +247,46 @@ impl BodyScanner<'_> {
 
 impl<'a> Visit<'a> for BodyScanner<'_> {
     fn visit_identifier_reference(&mut self, identifier: &IdentifierReference<'a>) {
-        self.parameter_uses.extend((identifier.name == self.parameter_name).then_some(identifier.span));
+        let is_parameter = identifier.name == self.parameter_name;
+        if is_parameter || self.derived_names.iter().any(|name| identifier.name == name.as_str()) {
+            self.parameter_uses.push(identifier.span);
+        }
+        self.replacements.extend(is_parameter.then_some((identifier.span, "@fromVersion")));
+    }
+
+    fn visit_variable_declarator(&mut self, declarator: &VariableDeclarator<'a>) {
+        walk::walk_variable_declarator(self, declarator);
+        if self.uses_parameter(declarator.span) {
+            self.derived_names.extend(declarator.id.get_binding_identifiers().iter().map(|id| id.name.to_string()));
+        }
+    }
+
+    fn visit_statement(&mut self, statement: &Statement<'a>) {
+        self.has_return |= matches!(statement, Statement::ReturnStatement(_));
+        let bodies = match statement {
+            Statement::IfStatement(branch) => [Some(&branch.consequent), branch.alternate.as_ref()],
+            Statement::ForStatement(repetition) => [Some(&repetition.body), None],
+            Statement::ForInStatement(repetition) => [Some(&repetition.body), None],
+            Statement::ForOfStatement(repetition) => [Some(&repetition.body), None],
+            Statement::WhileStatement(repetition) => [Some(&repetition.body), None],
+            _ => [None, None],
+        };
+        for body in bodies.into_iter().flatten().filter(|body| !matches!(body, Statement::BlockStatement(_))) {
+            self.replacements.extend([(Span::empty(body.span().start), "{"), (Span::empty(body.span().end), "}")]);
+        }
+        walk::walk_statement(self, statement);
+        self.replacements.sort_by_key(|(span, _)| (span.start, span.end));
+    }
+
+    fn visit_call_expression(&mut self, call: &CallExpression<'a>) {
+        let name = match &call.callee {
+            Expression::PrivateFieldExpression(access) => Some(access.field.name.as_str()),
+            _ => call.callee_name(),
+        };
+        let mut values = call.arguments.iter().map(Argument::as_expression);
+        let index = values.position(|value| value.is_some_and(|value| value.is_specific_id(self.parameter_name)));
+        self.calls.extend(name.map(String::from).zip(index));
+        walk::walk_call_expression(self, call);
     }
 
     fn visit_string_literal(&mut self, literal: &StringLiteral<'a>) {
@@ -170,9 +315,9 @@ impl<'a> Visit<'a> for BodyScanner<'_> {
             && test.static_property_name() == Some(BASE_MIGRATION_PROPERTY)
         {
             let (outer, original) = (expression.span(), conditional.consequent.span());
-            self.generated_spans.push(Span::new(outer.start, original.start));
+            self.replacements.push((Span::new(outer.start, original.start), ""));
             self.visit_expression(&conditional.consequent);
-            self.generated_spans.push(Span::new(original.end, outer.end));
+            self.replacements.push((Span::new(original.end, outer.end), ""));
         } else {
             walk::walk_expression(self, expression);
         }

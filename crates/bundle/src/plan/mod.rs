@@ -13,8 +13,10 @@ mod name_history;
 mod queries;
 mod recovery;
 mod reverts;
+mod source_hashes;
 mod steps;
 mod transitions;
+mod version_conditions;
 mod versions;
 
 use std::collections::BTreeMap;
@@ -98,11 +100,14 @@ struct Planner<'a> {
 
 impl DeployPlan {
     pub fn new(request: &DeployRequest) -> Result<Self, PlanError> {
-        let active = request.active.map(decode_bundle).transpose()?.flatten();
+        let mut active = request.active.map(decode_bundle).transpose()?.flatten();
         let candidate = match active {
             Some(_) => Some(Bundle::decode(&request.candidate.bundle)?),
             None => decode_bundle(request.candidate)?,
         };
+        if let Some((active, candidate)) = active.as_mut().zip(candidate.as_ref()) {
+            source_hashes::adopt_confirmed_hashes(active, candidate, request);
+        }
         let empty_schema = Schema::default();
         let [active_schema, candidate_schema] =
             [&active, &candidate].map(|bundle| bundle.as_ref().map_or(&empty_schema, |bundle| &bundle.schema));

@@ -3,7 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::{Planner, classes::ClassView, format_acceptance};
-use crate::{ClassGenerations, FieldShape, NameHistory, Precision, RemovedProperties, Source};
+use crate::{
+    ClassGenerations, Content, FieldShape, Guard, NameHistory, Precision, RemovedProperties, Source, ValueType,
+};
 
 impl Planner<'_> {
     /// Returns the history of `planned`, which succeeds the `generations` of `active`.
@@ -37,7 +39,7 @@ impl Planner<'_> {
                 let fields = class
                     .fields
                     .iter()
-                    .filter(|field| !field.is_built_in && field.list_paths().iter().any(is_unconfirmed));
+                    .filter(|field| !field.is_built_in && list_field_paths(field).iter().any(is_unconfirmed));
                 returning_fields = fields.map(|field| field.name.clone()).collect();
                 returning_paths.clear();
             }
@@ -73,7 +75,7 @@ impl Planner<'_> {
     fn refuse_returning_paths(&mut self, class: &ClassView, returning_paths: &BTreeSet<String>) {
         for field in class.fields.iter().filter(|field| !field.is_built_in) {
             let paths =
-                if returning_paths.contains(&field.name) { vec![field.name.clone()] } else { field.list_paths() };
+                if returning_paths.contains(&field.name) { vec![field.name.clone()] } else { list_field_paths(field) };
             for path in paths.iter().filter(|path| returning_paths.contains(*path)) {
                 let path = class.describe_field(path);
                 if !self.request.accepts_change(&path) {
@@ -89,14 +91,35 @@ impl Planner<'_> {
     }
 }
 
+/// Returns the name of `field`, `FIELD.NAME` for each outermost property, and `FIELD.PARENT.NAME` for each one that is in the
+/// property `PARENT`, at any depth. A recursive type has no finite set of full paths.
+fn list_field_paths(field: &FieldShape) -> Vec<String> {
+    let mut paths = BTreeSet::new();
+    for value_type in field.list_contents().iter().flat_map(Content::list_types) {
+        let (mut pending, mut visited) = (vec![(field.name.clone(), ValueType::ROOT)], BTreeSet::new());
+        while let Some((prefix, id)) = pending.pop() {
+            match &value_type.guards[id.0 as usize] {
+                _ if !visited.insert((prefix.clone(), id)) => {}
+                Guard::Object { properties, rest } => {
+                    paths.extend(properties.iter().map(|(name, _)| format!("{prefix}.{name}")));
+                    pending.extend(properties.iter().map(|(name, id)| (format!("{}.{name}", field.name), *id)));
+                    pending.extend(rest.map(|rest| (prefix, rest)));
+                }
+                guard => pending.extend(guard.list_children().into_iter().map(|child| (prefix.clone(), child))),
+            }
+        }
+    }
+    paths.into_iter().chain([field.name.clone()]).collect()
+}
+
 /// Omits the paths in the alternatives of a field whose namesake in `other_fields` has none recorded.
 fn list_paths(fields: &[FieldShape], other_fields: &[FieldShape]) -> BTreeSet<String> {
     let list_comparable_paths = |field: &FieldShape| match other_fields
         .iter()
         .any(|other| other.name == field.name && other.alternatives.is_none())
     {
-        true => FieldShape { alternatives: None, ..field.clone() }.list_paths(),
-        false => field.list_paths(),
+        true => list_field_paths(&FieldShape { alternatives: None, ..field.clone() }),
+        false => list_field_paths(field),
     };
     fields.iter().flat_map(list_comparable_paths).collect()
 }

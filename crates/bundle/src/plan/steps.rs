@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 use super::{
     DeployMode, DeployRequest,
     classes::{ClassView, VersionOwner},
+    fields::{FieldDifferences, StoredFields},
     format_acceptance,
     migrate_methods::{MigrateMethod, MigrateMethods, MigrateStatement, read_migrate_methods},
     versions::VersionDifferences,
@@ -19,6 +20,8 @@ pub(super) struct StepChecker<'a> {
     methods: MigrateMethods,
     /// False if a release up to 0.3.0 has compiled `active_methods`, because it generated other code.
     has_comparable_text: bool,
+    /// The classes that existed under such a release.
+    legacy_classes: Vec<&'a str>,
     /// The steps of the active deploy by the name of the converted class, if the request is a revert with other code.
     reverted_steps: BTreeMap<&'a str, &'a [(String, u32)]>,
 }
@@ -27,6 +30,8 @@ pub(super) struct StepChecker<'a> {
 #[derive(Default)]
 struct Execution<'a> {
     methods: BTreeMap<&'a str, &'a MigrateMethod>,
+    /// Each class in `methods`, with a class whose version its `migrate` receives.
+    version_owners: Vec<(&'a str, &'a str)>,
     /// Each class with a disabled `super.migrate`, and a class with a `migrate` that this call would have reached.
     disabled_calls: Vec<(&'a str, &'a str)>,
 }
@@ -41,7 +46,10 @@ impl<'a> Execution<'a> {
                 let Some(method) = methods.get(*name) else { continue };
                 match disabled_caller {
                     Some(caller) => execution.disabled_calls.push((caller, *name)),
-                    None => drop(execution.methods.insert(*name, method)),
+                    None => {
+                        execution.methods.insert(*name, method);
+                        execution.version_owners.push((*name, class.lineage[step_index].name));
+                    }
                 }
                 if !method.calls_super {
                     break;
@@ -50,7 +58,7 @@ impl<'a> Execution<'a> {
                 disabled_caller = disabled_caller.or(has_versioned_ancestor.then_some(*name));
             }
         }
-        let Self { methods: run_methods, disabled_calls } = &mut execution;
+        let Self { methods: run_methods, disabled_calls, .. } = &mut execution;
         disabled_calls.retain(|&(_, name)| !run_methods.contains_key(name) && !methods[name].statements.is_empty());
         execution
     }
@@ -70,6 +78,9 @@ impl<'a> StepChecker<'a> {
             active_methods: active.map(read_migrate_methods).unwrap_or_default(),
             methods: candidate.map(read_migrate_methods).unwrap_or_default(),
             has_comparable_text: active.is_some_and(|active| active.schema.precision == Precision::Complete),
+            legacy_classes: (active.into_iter().flat_map(|active| &active.schema.generations))
+                .filter_map(|(name, generations)| generations.may_have_stale_fields.then_some(&**name))
+                .collect(),
             reverted_steps: reverted_steps.collect(),
         }
     }
@@ -79,6 +90,11 @@ impl<'a> StepChecker<'a> {
         let step_owners = class.lineage.iter().filter(|owner| owner.has_migration && versions.is_raised(owner.name));
         let execution = Execution::new(class, &self.methods, &Vec::from_iter(step_owners.map(|owner| owner.name)));
         let mut findings = self.check_new_statements(active, class, &versions.stored_versions, &execution);
+        findings.extend(self.check_conditions(active, &versions.stored_versions, &execution));
+        let stored_fields = StoredFields { fields: active.fields, is_approximate: false, may_have_stale_fields: false };
+        let class_ids = Vec::from_iter(self.request.candidate.classes.iter().map(|class| class.id));
+        let changes_fields = !FieldDifferences::new(stored_fields, class, &class_ids).changes.is_empty();
+        findings.extend(self.check_repetitions(&versions.stored_versions, &execution, changes_fields));
         findings.extend(self.check_disabled_calls(class, &execution, &Execution::default()));
         findings
     }
@@ -96,6 +112,12 @@ impl<'a> StepChecker<'a> {
         let conversion = if let Some(Source::Generation(conversion)) = source { Some(conversion) } else { None };
         let stored_versions = conversion.map_or(&versions.stored_versions, |source| &source.generation.versions);
         let mut findings = self.check_new_statements(active, class, stored_versions, &execution);
+        // The objects of a release up to 0.3.0 can have several versions.
+        if source.is_some_and(|source| {
+            conversion.is_some() && !source.has_mixed_versions(self.legacy_classes.contains(&class.name))
+        }) {
+            findings.extend(self.check_conditions(active, stored_versions, &execution));
+        }
         findings.extend(self.check_disabled_calls(class, &execution, &active_execution));
         for (&name, active_method) in &active_execution.methods {
             if active_method.loses_step(execution.methods.get(name).copied()) && !self.request.accepts_change(name) {
@@ -153,6 +175,73 @@ impl<'a> StepChecker<'a> {
         calls.filter(|(caller, _)| !self.request.accepts_change(caller)).map(describe_call).collect()
     }
 
+    /// Returns each unconfirmed method of `execution` with the `fromVersion` that it receives, and its new statements.
+    fn list_runs<'b>(
+        &self,
+        stored_versions: &[(String, u32)],
+        execution: &Execution<'b>,
+    ) -> Vec<(&'b str, u32, Vec<&'b MigrateStatement>)> {
+        let runs = execution.version_owners.iter().filter(|(name, _)| !self.request.accepts_change(name));
+        let describe_run = |&(name, owner): &(&'b str, &str)| {
+            let additions = self.subtract_statements(Some(execution.methods[name]), self.active_methods.get(name));
+            Some((name, find_version(stored_versions, owner)?, additions))
+        };
+        runs.filter(|_| self.has_comparable_text).filter_map(describe_run).collect()
+    }
+
+    /// Describes each method of `execution` with a new statement whose condition excludes the stored objects.
+    fn check_conditions(
+        &self,
+        active: &ClassView,
+        stored_versions: &[(String, u32)],
+        execution: &Execution,
+    ) -> Vec<String> {
+        let mut findings = Vec::new();
+        for (name, version, additions) in self.list_runs(stored_versions, execution) {
+            // A step that moves within the hierarchy has run.
+            let is_known = |statement| {
+                let mut methods = active.lineage.iter().filter_map(|owner| self.active_methods.get(owner.name));
+                methods.any(|method| method.statements.contains(statement))
+            };
+            if additions.iter().any(|statement| !statement.condition.can_yield(true, version) && !is_known(statement)) {
+                findings.push(format!(
+                    "{name}.migrate has a new or edited statement whose condition is false for the stored objects, which \
+                     have fromVersion={version}; put the new code under `if (fromVersion < {})` and delete the finished \
+                     steps, or confirm with `{}` that they do not need it",
+                    version.saturating_add(1),
+                    format_acceptance(name)
+                ));
+            }
+        }
+        findings
+    }
+
+    /// Describes each method of `execution` that keeps a statement without a condition from the step of an earlier version.
+    /// A higher version without a new statement or a changed field can only ask for the same statements again.
+    fn check_repetitions(
+        &self,
+        stored_versions: &[(String, u32)],
+        execution: &Execution,
+        changes_fields: bool,
+    ) -> Vec<String> {
+        let mut findings = Vec::new();
+        for (name, version, additions) in self.list_runs(stored_versions, execution) {
+            let active_statements = self.active_methods.get(name).map_or(&[][..], |method| &method.statements);
+            let mut statements = execution.methods[name].statements.iter();
+            if version > 1
+                && (changes_fields || !additions.is_empty())
+                && statements.any(|statement| statement.is_unconditional && active_statements.contains(statement))
+            {
+                findings.push(format!(
+                    "{name}.migrate keeps a statement without a condition on fromVersion, which the objects of version \
+                     {version} would run again; delete it, or confirm with `{}` that it is to run again",
+                    format_acceptance(name)
+                ));
+            }
+        }
+        findings
+    }
+
     /// Describes each method with a new statement that `execution` omits, or with one of another class that an upgrade can repeat.
     fn check_new_statements(
         &self,
@@ -191,7 +280,10 @@ impl<'a> StepChecker<'a> {
                 let change =
                     if self.active_methods.contains_key(name) { "has a new statement that" } else { "is new, and" };
                 let remedy = match active.get_owner(name) {
-                    Some(_) => format!("set `static version = {}` in {name}", static_version.saturating_add(1)),
+                    Some(_) => format!(
+                        "set `static version = {0}` in {name} with that code under `if (fromVersion < {0})`",
+                        static_version.saturating_add(1)
+                    ),
                     None => format!("move its steps into {0}.migrate and raise {0}.version", class.name),
                 };
                 let time = if self.request.mode == DeployMode::Ordinary { "" } else { " in an ordinary deploy" };

@@ -4,14 +4,14 @@ use oxc::{
     ast::ast::*,
     ast_visit::{Visit, walk},
     span::Span,
-    syntax::scope::ScopeFlags,
+    syntax::{scope::ScopeFlags, symbol::SymbolId},
 };
 use vatline_bundle::{Bound, Content};
 
 use crate::{
     classes::{PersistentClass, get_class_name, get_member_name, get_property_name},
     counter_bounds::BoundDescriber,
-    graph::{Definition, Graph},
+    graph::{Definition, Graph, SourceModule},
     name_uses::hash_sources,
     syntax::{list_fields, list_methods},
 };
@@ -25,7 +25,7 @@ pub(crate) fn list_counters<'a>(graph: &Graph<'a>, class: &PersistentClass<'a>, 
         field_name,
         alias: None,
         calls: Vec::new(),
-        argument_hashes: Vec::new(),
+        arguments: Vec::new(),
         counters: Vec::new(),
     };
     let initializer = class.lineage.iter().find_map(|&(module_index, owner)| {
@@ -54,8 +54,8 @@ struct CounterFinder<'a, 'b> {
     alias: Option<&'a str>,
     /// The calls that have been followed, with the indexes of their modules.
     calls: Vec<(usize, Span)>,
-    /// Of the arguments of the calls that lead to the visited code.
-    argument_hashes: Vec<String>,
+    /// For each argument of the visited function, its parameter unless that is a pattern, and a hash of its sources.
+    arguments: Vec<(Option<SymbolId>, String)>,
     counters: Vec<Content>,
 }
 
@@ -70,9 +70,10 @@ impl<'a> CounterFinder<'a, '_> {
             return;
         }
         // In a function, a computed bound can depend on the arguments.
+        let argument_hashes = self.list_argument_hashes(value);
         let [min, max] = ["min", "max"].map(|name| match self.describer.describe_bound(value, name) {
-            Bound::Source(hash) if !self.argument_hashes.is_empty() => {
-                let hashes = self.argument_hashes.iter().map(String::as_str);
+            Bound::Source(hash) if !argument_hashes.is_empty() => {
+                let hashes = argument_hashes.iter().map(String::as_str);
                 Bound::Source(hash_sources(hashes.chain([&*format!("{hash:?}")])))
             }
             bound => bound,
@@ -81,6 +82,21 @@ impl<'a> CounterFinder<'a, '_> {
         if !self.counters.contains(&counter) {
             self.counters.push(counter);
         }
+    }
+
+    /// Returns the hashes of the arguments that `value` uses. Any other local variable can depend on all of them.
+    fn list_argument_hashes(&self, value: &Expression<'a>) -> Vec<String> {
+        let module = &self.describer.graph.modules[self.describer.module_index];
+        let mut finder = LocalVariableFinder { module, symbols: Vec::new() };
+        finder.visit_expression(value);
+        let is_parameter = |&symbol: &SymbolId| {
+            self.arguments.iter().any(|argument| argument.0 == Some(symbol))
+                && !module.scoping.symbol_is_mutated(symbol)
+        };
+        let uses_all = !finder.symbols.iter().all(is_parameter);
+        let is_used =
+            |parameter: Option<SymbolId>| uses_all || parameter.is_some_and(|id| finder.symbols.contains(&id));
+        self.arguments.iter().filter(|argument| is_used(argument.0)).map(|argument| argument.1.clone()).collect()
     }
 
     fn is_object(&self, value: &Expression<'a>) -> bool {
@@ -100,7 +116,10 @@ impl<'a> CounterFinder<'a, '_> {
                 let methods = list_methods(owner).filter(|method| {
                     !method.r#static && name.is_some() && get_member_name(get_class_name(owner), &method.key) == name
                 });
-                callees.extend(methods.map(|method| (module_index, owner, method.value.body.as_deref(), None)));
+                callees
+                    .extend(methods.map(|method| {
+                        (module_index, owner, &*method.value.params, method.value.body.as_deref(), None)
+                    }));
             }
         } else if let Some(index) = (call.arguments.iter())
             .position(|argument| argument.as_expression().is_some_and(|value| self.is_object(value)))
@@ -110,10 +129,10 @@ impl<'a> CounterFinder<'a, '_> {
             };
             callees.extend(match graph.resolve_expression(module_index, &call.callee) {
                 Some(Definition::Function(index, function)) => {
-                    Some((index, owner, function.body.as_deref(), get_alias(&function.params)))
+                    Some((index, owner, &*function.params, function.body.as_deref(), get_alias(&function.params)))
                 }
                 Some(Definition::Constant(index, _, Some(Expression::ArrowFunctionExpression(arrow)))) => {
-                    Some((index, owner, arrow.get_function_body(), get_alias(&arrow.params)))
+                    Some((index, owner, &*arrow.params, arrow.get_function_body(), get_alias(&arrow.params)))
                 }
                 _ => None,
             });
@@ -122,16 +141,41 @@ impl<'a> CounterFinder<'a, '_> {
             return;
         }
         self.calls.push((module_index, call.span));
-        let (outer_alias, outer_hash_count) = (self.alias, self.argument_hashes.len());
-        for value in call.arguments.iter().filter_map(Argument::as_expression) {
-            self.argument_hashes.push(format!("{:?}", self.describer.hash_bound(module_index, value)));
-        }
-        for (module_index, owner, body, alias) in callees {
+        let hashes = Vec::from_iter(call.arguments.iter().map(|argument| {
+            let value = match argument {
+                Argument::SpreadElement(spread) => &spread.argument,
+                _ => argument.to_expression(),
+            };
+            format!("{:?}{}", self.describer.hash_bound(module_index, value), self.list_argument_hashes(value).concat())
+        }));
+        let has_spread = call.arguments.iter().any(Argument::is_spread);
+        let (outer_alias, outer_arguments) = (self.alias, std::mem::take(&mut self.arguments));
+        for (module_index, owner, parameters, body, alias) in callees {
+            let find_parameter = |index: usize| {
+                let parameter = parameters.items.get(index).filter(|item| !has_spread && item.initializer.is_none())?;
+                let BindingPattern::BindingIdentifier(identifier) = &parameter.pattern else { return None };
+                identifier.symbol_id.get()
+            };
+            self.arguments =
+                hashes.iter().enumerate().map(|(index, hash)| (find_parameter(index), hash.clone())).collect();
             (self.describer, self.alias) = (BoundDescriber { graph, class, module_index, owner }, alias);
             body.into_iter().for_each(|body| self.visit_function_body(body));
         }
         (self.describer, self.alias) = (BoundDescriber { graph, class, module_index, owner }, outer_alias);
-        self.argument_hashes.truncate(outer_hash_count);
+        self.arguments = outer_arguments;
+    }
+}
+
+struct LocalVariableFinder<'a, 'b> {
+    module: &'b SourceModule<'a>,
+    symbols: Vec<SymbolId>,
+}
+
+impl<'a> Visit<'a> for LocalVariableFinder<'a, '_> {
+    fn visit_identifier_reference(&mut self, identifier: &IdentifierReference<'a>) {
+        if !self.module.is_module_level(identifier) {
+            self.symbols.extend(self.module.scoping.get_reference(identifier.reference_id()).symbol_id());
+        }
     }
 }
 

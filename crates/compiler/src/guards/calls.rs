@@ -107,6 +107,7 @@ impl<'a> GuardBuilder<'a, '_> {
         let function = match (resolve(&call.callee), get_called_method(call)) {
             (Some(definition), _) => FunctionSyntax::from_definition(definition)
                 .map(|(index, function)| (function, scope.enter_module(index))),
+            (None, Some((Expression::ThisExpression(_), _))) if self.is_exact && !self.is_entered(scope) => None,
             (None, Some((Expression::ThisExpression(_), name))) => {
                 let mut scopes = self.class_scopes.iter();
                 scopes.find_map(|(class, scope)| Some((find_method(class, name, false)?, scope.clone())))

@@ -26,6 +26,13 @@ impl<'a> GuardBuilder<'a, '_> {
             TSType::TSBigIntKeyword(_) => Guard::BigInt,
             TSType::TSTemplateLiteralType(template) if self.is_exact => self.evaluate_template_type(template, scope)?,
             TSType::TSStringKeyword(_) | TSType::TSTemplateLiteralType(_) => Guard::String,
+            TSType::TSThisType(_) if self.is_exact && self.is_entered(scope) => {
+                let (class, scope) = &self.class_scopes[0];
+                self.evaluate_class(scope.module_index, class)?
+            }
+            TSType::TSThisType(_) if self.is_exact && scope.class_name.is_some() => {
+                return Err("`this` can be a subclass".into());
+            }
             TSType::TSNeverKeyword(_)
             | TSType::TSSymbolKeyword(_)
             | TSType::TSFunctionType(_)

@@ -1,13 +1,17 @@
 //! Evaluates the parts of a stored type that [`vatline_bundle::FieldShape::content`] discards: each member of a union with
-//! a collection, ordinary classes, and template literal types.
+//! a collection, classes, and template literal types.
 //!
 //! Release 0.4.0 compares `content`, so its evaluation must not change. This one yields the `alternatives` of a field.
 
 use oxc::ast::ast::*;
 use vatline_bundle::{Bound, Content, Guard, GuardId};
 
-use super::{GuardBuilder, Scope, Unsupported, Variable};
-use crate::syntax::{get_annotation, list_fields, list_methods, list_parameter_properties};
+use super::{GuardBuilder, Literals, Scope, Syntax, Unsupported, Variable};
+use crate::{
+    classes::get_class_name,
+    graph::Definition,
+    syntax::{get_annotation, list_fields, list_methods, list_parameter_properties},
+};
 
 /// A template literal type with more members is identified by its source.
 const MAX_TEMPLATE_MEMBER_COUNT: usize = 1000;
@@ -55,34 +59,60 @@ impl<'a> GuardBuilder<'a, '_> {
         contents
     }
 
-    /// Evaluates a class that is not persistent like an interface with its public members.
+    /// Evaluates a class like an interface with its public members. No stored value has a method, so that is `undefined`.
     pub(super) fn evaluate_class(&mut self, module_index: usize, class: &'a Class<'a>) -> Result<Guard, Unsupported> {
-        if self.graph.modules[module_index].is_library || class.heritage.is_some() || class.type_parameters.is_some() {
-            return Err("the members of this class are not evident".into());
-        }
-        let is_public = |accessibility| matches!(accessibility, None | Some(TSAccessibility::Public));
-        let (scope, mut properties) = (Scope::for_module(module_index), Vec::new());
-        let fields = list_fields(class).filter(|field| !field.r#static && is_public(field.accessibility));
-        let fields = fields.filter_map(|field| Some((field.key.static_name()?.into(), Variable::from_field(field))));
-        let parameters = list_parameter_properties(class).filter(|parameter| is_public(parameter.accessibility));
-        let parameters = parameters.filter_map(|parameter| {
-            Some((parameter.pattern.get_identifier_name()?.to_string(), Variable::from_parameter(parameter)))
-        });
-        for (name, variable) in fields.chain(parameters) {
-            properties.push((name, self.defer_variable(variable, super::Literals::Widened, &scope)));
-        }
-        for method in list_methods(class).filter(|method| !method.r#static && is_public(method.accessibility)) {
-            let id = match method.kind {
-                MethodDefinitionKind::Method => self.add_guard(Guard::Union(Vec::new())),
-                MethodDefinitionKind::Get => {
-                    let annotation = get_annotation(&method.value.return_type);
-                    self.defer_type(annotation.ok_or("a getter has no annotation")?, &scope)
+        let persistent_lineage = self.graph.find_persistent_lineage(module_index, class);
+        let is_persistent = persistent_lineage.is_some();
+        let mut properties = Vec::<(String, GuardId)>::new();
+        for (index, owner) in persistent_lineage.unwrap_or_else(|| vec![(module_index, class)]) {
+            let (module, name) = (&self.graph.modules[index], get_class_name(owner));
+            let is_merged = |(other, definition)| other == name && matches!(definition, Definition::Interface(..));
+            if module.is_library
+                || !module.file.source_type.is_typescript()
+                || (owner.heritage.is_some() && !is_persistent)
+                || owner.type_parameters.is_some()
+                || module.list_definitions().any(is_merged)
+            {
+                return Err("the members of this class are not evident".into());
+            }
+            let scope = Scope { class_name: is_persistent.then_some(name), ..Scope::for_module(index) };
+            for member in self.list_public_members(owner, &scope) {
+                if properties.iter().all(|(name, _)| *name != member.0) {
+                    properties.push(member);
                 }
-                MethodDefinitionKind::Constructor | MethodDefinitionKind::Set => continue,
-            };
-            properties.extend(method.key.static_name().map(|name| (name.into(), id)));
+            }
         }
         Ok(self.make_object_guard(properties, None))
+    }
+
+    /// Returns the name and the slot of each public instance member that `class` itself declares.
+    fn list_public_members(&mut self, class: &'a Class<'a>, scope: &Scope<'a>) -> Vec<(String, GuardId)> {
+        let is_public = |accessibility| matches!(accessibility, None | Some(TSAccessibility::Public));
+        let constructor = list_methods(class).filter(|method| method.kind.is_constructor()).last();
+        let mut members = Vec::new();
+        for field in list_fields(class).filter(|field| !field.r#static && is_public(field.accessibility)) {
+            let id = match (Variable::from_field(field), constructor) {
+                (Variable { annotation: None, value: None, .. }, Some(constructor)) => {
+                    self.defer_syntax(Syntax::Function(&constructor.value), scope)
+                }
+                (variable, _) => self.defer_variable(variable, Literals::Widened, scope),
+            };
+            members.extend(self.evaluate_property_key(&field.key, scope).map(|name| (name, id)));
+        }
+        for parameter in list_parameter_properties(class).filter(|parameter| is_public(parameter.accessibility)) {
+            let id = self.defer_variable(Variable::from_parameter(parameter), Literals::Widened, scope);
+            members.extend(parameter.pattern.get_identifier_name().map(|name| (name.to_string(), id)));
+        }
+        for method in list_methods(class).filter(|method| !method.r#static && is_public(method.accessibility)) {
+            let id = match (method.kind, get_annotation(&method.value.return_type)) {
+                (MethodDefinitionKind::Method, _) => self.add_guard(Guard::Undefined),
+                (MethodDefinitionKind::Get, Some(annotation)) => self.defer_type(annotation, scope),
+                (MethodDefinitionKind::Get, None) => self.defer_syntax(Syntax::Function(&method.value), scope),
+                (MethodDefinitionKind::Constructor | MethodDefinitionKind::Set, _) => continue,
+            };
+            members.extend(self.evaluate_property_key(&method.key, scope).map(|name| (name, id)));
+        }
+        members
     }
 
     pub(super) fn evaluate_template_type(

@@ -376,6 +376,7 @@ impl<'a> GuardBuilder<'a, '_> {
             }
             (Some(Definition::Class(index, class)), _) => find_field(class, true).zip(Some(scope.enter_module(index))),
             (Some(Definition::Global("Math" | "Number")), _) => return Ok(Guard::Number),
+            (_, Expression::ThisExpression(_)) if self.is_exact && !self.is_entered(scope) => None,
             (_, Expression::ThisExpression(_)) => {
                 self.class_scopes.iter().find_map(|(class, scope)| Some((find_field(class, false)?, scope.clone())))
             }

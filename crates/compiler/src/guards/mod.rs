@@ -76,6 +76,8 @@ enum Syntax<'a> {
     Type(&'a TSType<'a>),
     Interface(&'a TSInterfaceDeclaration<'a>),
     Value(&'a Expression<'a>, Literals),
+    /// A getter or a constructor from whose body TypeScript infers the type of a member. It has no guard.
+    Function(&'a Function<'a>),
 }
 
 impl Syntax<'_> {
@@ -84,6 +86,7 @@ impl Syntax<'_> {
             Self::Type(annotation) => annotation.span(),
             Self::Interface(interface) => interface.id.span,
             Self::Value(value, _) => value.span(),
+            Self::Function(function) => function.span,
         }
     }
 }
@@ -245,6 +248,11 @@ impl<'a, 'b> GuardBuilder<'a, 'b> {
         Guard::Any
     }
 
+    /// Returns whether `this` in `scope` is an object of the class that is being described.
+    fn is_entered(&self, scope: &Scope<'a>) -> bool {
+        self.class_scopes.iter().any(|(_, entered)| entered.class_name == scope.class_name)
+    }
+
     fn export_slot(&mut self, slot: GuardId) -> GuardId {
         *self.exported_ids.entry(slot).or_insert_with(|| {
             self.exported_slots.push(slot);
@@ -321,6 +329,7 @@ impl<'a, 'b> GuardBuilder<'a, 'b> {
             Syntax::Type(annotation) => self.evaluate_type(annotation, &scope),
             Syntax::Interface(interface) => self.evaluate_interface(interface, &scope),
             Syntax::Value(value, literals) => self.evaluate_value(value, literals, &scope),
+            Syntax::Function(_) => Err("the member has no annotation".into()),
         };
         self.evaluation_depth -= 1;
         self.slots[index] = result.clone().map_or_else(Slot::Failed, Slot::Evaluated);

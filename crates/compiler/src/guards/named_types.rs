@@ -49,10 +49,10 @@ impl<'a> GuardBuilder<'a, '_> {
             Some(Definition::Enum(index, declaration)) => {
                 self.evaluate_enum_members(index, declaration).into_iter().map(|member| member.1).collect()
             }
+            Some(Definition::Class(index, class)) if self.is_exact => return self.evaluate_class(index, class),
             Some(Definition::Class(_, class)) if self.class_table.find_class(class).is_some() => {
                 return Err(format!("an object is passed by reference, so write Ref<{name}>"));
             }
-            Some(Definition::Class(index, class)) if self.is_exact => return self.evaluate_class(index, class),
             Some(Definition::Class(..)) => Vec::new(),
             Some(Definition::Runtime(class_name)) => return Ok(self.make_attachment_guard(class_name, &arguments)),
             Some(Definition::Global("ReturnType")) => return self.evaluate_return_type(annotations, scope),

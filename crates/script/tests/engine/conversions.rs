@@ -18,7 +18,7 @@ fn a_removed_field_must_lose_its_value() {
         for removal in [&deletion, "this.sold = undefined"].into_iter().take(if member == ".sold" { 2 } else { 1 }) {
             let (mut cluster, item) = store_item(declaration);
             let copy = format!("this.isSold = (this as any){member} !== undefined;");
-            for steps in ["", &copy, &format!("if (from === 2) {{ {copy} {removal} }}")] {
+            for steps in ["", &copy, &format!("if (from + 1 === 3) {{ {copy} {removal} }}")] {
                 cluster.deploy_hotfix(&format_version(2, "isSold = false;", steps));
                 cluster.expect_invalid_upgrade(
                     item,

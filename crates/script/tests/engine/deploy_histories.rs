@@ -199,11 +199,11 @@ impl History {
         self.cluster.accepted_changes.extend(self.release.fields.keys().map(|name| format!("Item.{name}")));
     }
 
-    /// A release without a step also gets new statements in `migrate`.
+    /// A release without a step also gets new statements in `migrate`, and one with a step can repeat a statement.
     fn confirm_unused_statements(&mut self, mode: DeployMode) {
         self.confirm_returning_fields();
-        let is_refused =
-            !self.release.has_step && self.cluster.plan_in_mode(&self.release.format_source(), mode).is_err();
+        let result = self.cluster.plan_in_mode(&self.release.format_source(), mode);
+        let is_refused = result.is_err_and(|refusal| !self.release.has_step || refusal.contains("would run again"));
         self.cluster.accepted_changes.extend(is_refused.then(|| "Item".into()));
     }
 
@@ -247,7 +247,7 @@ impl History {
     fn deploy_revert(&mut self) -> &'static str {
         let fields = std::mem::replace(&mut self.source_fields, self.release.fields.clone());
         self.release = self.release.generate_successor(&mut self.rng, fields, true);
-        self.confirm_returning_fields();
+        self.confirm_unused_statements(DeployMode::Revert);
         self.cluster.deploy_revert(&self.release.format_source());
         self.cluster.accepted_changes.clear();
         for object in &mut self.objects {

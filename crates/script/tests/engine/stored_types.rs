@@ -1,6 +1,6 @@
 //! Deploys that change a type which no plain annotation shows, or which was unchecked.
 
-mod complete_types;
+pub mod complete_types;
 mod earlier_names;
 mod random_edits;
 

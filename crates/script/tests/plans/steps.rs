@@ -163,3 +163,88 @@ fn whitespace_in_a_literal_and_a_call_of_another_base_method_are_edits() {
         Deploy::new(&old).expect_refusal(&new, &[], "Item.migrate has a new statement");
     }
 }
+
+#[test]
+fn a_new_statement_under_the_condition_of_a_finished_step_needs_a_confirmation() {
+    for step in [
+        "if (from < 2) { console.log(1); ADDITION }",
+        "if (2 > from && this.isOpen) { console.log(1); ADDITION }",
+        "if (from === 1) { console.log(1); ADDITION } else if (!(from >= 1)) console.log(0);",
+        "switch (from) { case 1: console.log(1); ADDITION }",
+        "if (from >= 2) return; console.log(1); ADDITION",
+    ] {
+        let [old, new] = ["", "console.log(2);"].map(|addition| step.replace("ADDITION", addition));
+        let (active, source) = (Deploy::new(&format_source(2, &[&old])), format_source(3, &[&new]));
+        active.expect_refusal(&format_source(2, &[&new]), &[], "with that code under `if (fromVersion < 3)`");
+        active.expect_refusal(&source, &[], "whose condition is false for the stored objects");
+        active.deploy_source(&source, &["Item"]);
+        let backfilling = active.deploy_source(&format_source(3, &[STEP_3, &old]), &[]);
+        backfilling.expect_refusal(&format_source(3, &[STEP_3, &new]), &["--hotfix"], "whose condition is false");
+        Deploy::new(&format_item(""))
+            .deploy_source(&format_source(2, &[&old]), &[])
+            .deploy_source(&format_source(2, &[&new]), &["--hotfix"]);
+    }
+    let active = Deploy::new(&format_source(2, &[STEP_2]));
+    for step in [
+        "if (from < 2 || this.isOpen) console.log(2);",
+        "if (from < 2) console.log(2); else console.log(3);",
+        "switch (from) { case 2: console.log(2); case 1: console.log(1); }",
+        "if (from >= 3) return; console.log(2);",
+        "if (from < Item.version) console.log(2);",
+    ] {
+        active.deploy_source(&format_source(3, &[STEP_2, step]), &[]);
+    }
+}
+
+#[test]
+fn a_kept_statement_without_a_condition_needs_a_confirmation_to_run_again() {
+    let step = "console.log('second');";
+    let (active, source) = (Deploy::new(&format_source(2, &[step])), format_source(3, &[step, STEP_3]));
+    active.expect_refusal(&source, &[], "keeps a statement without a condition on fromVersion");
+    active.deploy_source(&source, &["Item"]).deploy_source(&source, &["--hotfix"]);
+    active.deploy_source(&format_source(3, &[STEP_3]), &[]);
+    active.deploy_source(&format_source(3, &[step]), &[]);
+    let required_field = format_source(3, &[step])
+        .replace("static version", "constructor(public a: number) { super(); } static version");
+    active.expect_refusal(&required_field, &[], "keeps a statement without a condition on fromVersion");
+    active.deploy_source(&format_source(3, &[STEP_2, STEP_3]), &["Item"]);
+    for step in [
+        "const old = this as any; if (from < 2) console.log(old);",
+        "const isOld = from < 2; if (isOld) console.log(1);",
+        "if (from > 1) return; console.log(1);",
+    ] {
+        Deploy::new(&format_source(2, &[step])).deploy_source(&format_source(3, &[STEP_3, step]), &[]);
+    }
+}
+
+#[test]
+fn optional_braces_and_the_name_of_the_parameter_are_no_edits() {
+    let step = "if (from < 2) for (const a of [1]) if (a) console.log(a); else console.log(from);";
+    let active = Deploy::new(&format_source(2, &[step, STEP_2]));
+    let braced = "if (from < 2) { for (const a of [1]) { if (a) { console.log(a); } else { console.log(from); } } }";
+    active.deploy_source(&format_source(2, &[braced, STEP_2]).replace("from", "fromVersion"), &[]);
+    let moved = "if (from < 2) { for (const a of [1]) if (a) console.log(a); } else console.log(from);";
+    active.expect_refusal(&format_source(2, &[moved, STEP_2]), &[], "has a new statement");
+}
+
+#[test]
+fn the_steps_in_a_function_that_receives_the_version_are_compared() {
+    for (declarations, members) in [
+        (
+            "function convert(item: Item, from: number) { STEPS }",
+            "migrate(version: number) { convert(this, version); }",
+        ),
+        ("const convert = (from: number) => { STEPS };", "migrate(version: number) { convert(version); }"),
+        ("", "migrate(version: number) { this.#convert(version); } #convert(from: number) { STEPS }"),
+        ("function convert(from: number) { STEPS }", "migrate(a: number) { this.b(a); } b(c: number) { convert(c); }"),
+    ] {
+        let format_steps = |version: u32, steps: &[&str]| {
+            let item = format_item(&format!("static version = {version}; {members}"));
+            format!("{declarations} {item}").replace("STEPS", &steps.concat())
+        };
+        let active = Deploy::new(&format_steps(2, &[STEP_2]));
+        active.expect_refusal(&format_steps(2, &[STEP_2, STEP_3]), &[], "Item.migrate has a new statement");
+        active.deploy_source(&format_steps(3, &[STEP_2, STEP_3]), &[]);
+        active.deploy_source(&format_steps(2, &[STEP_2, "console.log(from);"]), &[]);
+    }
+}

@@ -1,6 +1,7 @@
 import { Counter, create, Persistent, PersistentMap, type Ref, send } from "vatline";
 
-// The simulator replaces each name that begins with `$`. A deploy of the same version keeps the text of `migrate`.
+// The simulator replaces each name that begins with `$`. Each deploy keeps the text of `migrate`.
+const VERSION = $VERSION;
 const REVISION = $REVISION;
 const FAILING_ID = $FAILING_ID;
 
@@ -40,7 +41,7 @@ export class Item extends Persistent {
   }
 
   protected async migrate(fromVersion: number) {
-    this.steps.push({ fromVersion, toVersion: $VERSION, revision: REVISION, timeMs: Date.now() });
+    this.steps.push({ fromVersion, toVersion: VERSION, revision: REVISION, timeMs: Date.now() });
     const kind = this.id % 16;
     if (kind === 1) await this.ledger.countEffect(this.id);
     if (kind === 2) {

@@ -12,7 +12,10 @@ use proptest::{
 };
 use vatline_model::Reference;
 
-use crate::cluster::Cluster;
+use crate::{
+    cluster::Cluster,
+    stored_types::complete_types::{DERIVATION_CLASSES, DERIVED_TYPES},
+};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 enum Action {
@@ -36,6 +39,8 @@ enum Action {
     RenumberEnum,
     RenameEntryWithStep,
     RenameEntryWithoutStep,
+    ExtendFinishedStep,
+    AddUnconditionalStep,
 }
 
 #[derive(Clone, Default)]
@@ -59,6 +64,8 @@ struct Program {
     handler_suffix: usize,
     are_parameters_exchanged: bool,
     first_enum_value: usize,
+    /// If present, the type of that property's object is this one of [`DERIVED_TYPES`].
+    derivation_index: Option<usize>,
 }
 
 type Values = BTreeMap<String, i64>;
@@ -102,14 +109,18 @@ impl Program {
         );
         let [base, item] = self.classes.each_ref().map(Class::format_members);
         let members = String::from_iter((0..*first_enum_value).map(|index| format!("Other{index}, ")));
-        let entry = format!("{{ copy{entry_suffix}?: number }}");
+        let (derivation, entry) = match self.derivation_index.map(|index| DERIVED_TYPES[index]) {
+            Some((declarations, entry)) => (format!("{DERIVATION_CLASSES} {declarations}"), entry.into()),
+            None => (String::new(), format!("{{ copy{entry_suffix}?: number }}")),
+        };
+        let derivation = derivation.replace("cents", &format!("copy{entry_suffix}"));
         let classes = match self.is_merged {
             true => format!("type Entry = {entry}; class Item extends Persistent {{ {common} {item} }}"),
             false => format!(
                 "class Base<Entry> extends Persistent {{ {common} {base} }}\nclass Item extends Base<{entry}> {{ {item} }}"
             ),
         };
-        format!("enum Kind {{ {members} Sale }} {classes}")
+        format!("enum Kind {{ {members} Sale }} {derivation} {classes}")
     }
 }
 
@@ -197,6 +208,17 @@ impl History {
                 }
                 program.entry_suffix = new;
             }
+            Action::ExtendFinishedStep => {
+                let class = &mut program.classes[class_index];
+                let Some(step) = class.steps.last_mut().filter(|step| step.ends_with('}')) else { return false };
+                step.insert_str(step.len() - 1, "this.price *= 5;");
+                (class.version, factor) = (Some(version), 5);
+            }
+            Action::AddUnconditionalStep => {
+                let class = &mut program.classes[class_index];
+                class.steps.push(format!("this.price *= 7; this.paid += 0 * {};", self.sources.len()));
+                (class.version, factor) = (Some(version), 7);
+            }
             Action::ExchangeParameters => program.are_parameters_exchanged ^= true,
             Action::RenameHandler => program.handler_suffix += 1,
             Action::RenumberEnum => program.first_enum_value += 1,
@@ -217,6 +239,10 @@ impl History {
                 program.classes[class_index].add_step(version, &statement);
             }
             _ => return false,
+        }
+        // A higher version without a new statement asks for the same ones again.
+        if action == Action::RaiseVersion && program.classes.iter().any(|class| class.steps.concat().contains("*= 7")) {
+            return false;
         }
         program.fields.extend(new_field.iter().map(|(name, _)| name.clone()));
         self.deploy_program(program, new_field, factor)
@@ -241,17 +267,29 @@ impl History {
 
 #[test]
 fn accepted_deploys_give_the_values_of_the_model() {
-    check_histories(&[], 256);
+    check_histories(&[], 256, None);
 }
 
 #[test]
 fn accepted_deploys_keep_the_meaning_of_timers_and_of_inferred_types() {
     use Action::*;
     let timer_actions = [SetTimer, FireTimers, ExchangeParameters, RenameHandler, RenumberEnum];
-    check_histories(&[&timer_actions[..], &[RenameEntryWithStep, RenameEntryWithoutStep]].concat().repeat(2), 96);
+    check_histories(&[&timer_actions[..], &[RenameEntryWithStep, RenameEntryWithoutStep]].concat().repeat(2), 96, None);
 }
 
-fn check_histories(further_actions: &[Action], case_count: u32) {
+#[test]
+fn accepted_deploys_run_each_edited_or_unconditional_step_once() {
+    check_histories(&[Action::ExtendFinishedStep, Action::AddUnconditionalStep].repeat(2), 96, None);
+}
+
+#[test]
+fn accepted_deploys_keep_the_meaning_of_derived_types() {
+    let actions = [Action::RenameEntryWithStep, Action::RenameEntryWithoutStep].repeat(3);
+    check_histories(&actions, 96, Some(DERIVED_TYPES.len()));
+}
+
+/// With a `derivation_count`, each history uses one of that many [`DERIVED_TYPES`].
+fn check_histories(further_actions: &[Action], case_count: u32, derivation_count: Option<usize>) {
     use Action::*;
     let edits = [AddField, AddMigratedField, ConvertPrice, RenameWithStep, RenameWithoutStep, RaiseVersion];
     let others = [DropSteps, MoveSteps, MergeClasses, RemoveField, CreateObject, ReadObject, ReadObject, DeleteCredit];
@@ -260,7 +298,8 @@ fn check_histories(further_actions: &[Action], case_count: u32) {
     let config =
         Config { cases: case_count, rng_seed: RngSeed::Fixed(1), failure_persistence: None, ..Config::default() };
     let result = TestRunner::new(config).run(&vec((select(actions), any::<usize>()), 1..20), |actions| {
-        let program = Program { serial_name: "serial".into(), ..Program::default() };
+        let derivation_index = derivation_count.map(|count| actions[0].1 % count);
+        let program = Program { serial_name: "serial".into(), derivation_index, ..Program::default() };
         let (cluster, sources) = (Cluster::new(&program.format_source()), vec![program.format_source()]);
         let mut history = History { cluster, program, objects: Vec::new(), sources };
         // No field stores this enum, and the confirmation must not cover the timers that do.
@@ -276,9 +315,8 @@ fn check_histories(further_actions: &[Action], case_count: u32) {
     result.unwrap();
     let counts = counts.into_inner();
     assert!(
-        counts
-            .iter()
-            .all(|(&action, &count)| (count == 0) == matches!(action, RenameWithoutStep | RenameEntryWithoutStep)),
+        counts.iter().all(|(&action, &count)| (count == 0)
+            == matches!(action, RenameWithoutStep | RenameEntryWithoutStep | ExtendFinishedStep)),
         "counts={counts:?}"
     );
 }

@@ -1,5 +1,6 @@
 //! Changes in the parts of a declaration that release 0.4.0 did not compare.
 
+use vatline_bundle::DeployMode;
 use vatline_model::ErrorCode;
 
 use crate::{cluster::*, harness::*};
@@ -152,16 +153,16 @@ fn the_body_of_a_method_counts_only_if_the_type_can_use_its_result() {
         class Report extends Persistent { get summary() { return this.describe(); } describe() { return { rate: 1.5 }; } }";
     let edits = [("rate: 1.5", "percent: 150"), ("balance = 0;", "balance = 0; open(): void {}")];
     for (field_type, expected_refusals) in [
-        ("Omit<Account, 'describe'>", [false, true]),
-        ("{ target: Ref<Account>; method: keyof Account }", [false, true]),
+        ("Omit<Account, 'describe'>", [false, false]),
+        ("{ target: Ref<Account>; method: keyof Account }", [false, false]),
         ("Data<Account>", [false, true]),
         ("Link<Account>", [false, true]),
         ("Parameters<Account['describe']>", [false, false]),
         ("Ref<InstanceType<typeof Account>>", [false, false]),
         ("Link<Ref<Account | Other>>", [false, false]),
-        ("Parameters<Ref<InstanceType<typeof Account>>['describe']>", [false, true]),
+        ("Parameters<Ref<InstanceType<typeof Account>>['describe']>", [false, false]),
         ("ReturnType<Account['describe']>", [true, false]),
-        ("ReturnType<Ref<InstanceType<typeof Account>>['describe']>", [true, true]),
+        ("ReturnType<Ref<InstanceType<typeof Account>>['describe']>", [true, false]),
         ("Result<Account['describe']>", [true, false]),
         ("Summary<Account>", [true, true]),
         ("Report['summary']", [true, false]),
@@ -172,5 +173,115 @@ fn the_body_of_a_method_counts_only_if_the_type_can_use_its_result() {
         cluster.create_item();
         let refusals = edits.map(|(old, new)| cluster.plan_deploy(&source.replace(old, new)).is_err());
         assert_eq!(refusals, expected_refusals, "{field_type}");
+    }
+}
+
+/// The declarations and the type of each field that has a property `cents` only through a derivation.
+pub const DERIVED_TYPES: &[(&str, &str)] = &[
+    ("", "Awaited<ReturnType<Shop['createReceipt']>>"),
+    ("async function load(stall: Ref<Stall>) { return stall.getQuote(); }", "Awaited<ReturnType<typeof load>>"),
+    ("type StallRef = Ref<Stall>;", "Awaited<ReturnType<StallRef['getQuote']>>"),
+    ("async function load() { return Stall.createQuote(); }", "Awaited<ReturnType<typeof load>>"),
+    ("function load(stall: Stall) { const quote = stall.getQuote(); return quote; }", "ReturnType<typeof load>"),
+    ("function load(stall: Stall) { const { quote } = stall; return quote; }", "ReturnType<typeof load>"),
+    ("type Results<T> = { [K in keyof T]: Awaited<ReturnType<T[K]>> }[keyof T];", "Results<Ref<Stall>>"),
+    ("type Quote<T> = T extends { getQuote(): Promise<infer R> } ? R : never;", "Quote<Ref<Stall>>"),
+    ("interface Quote {} interface Quote { cents: number } type Stored<T> = T extends {} ? T : 0;", "Stored<Quote>"),
+    ("declare global { interface Quote extends Price {} interface Price { cents: number } }", "Quote"),
+    ("declare namespace Prices { export interface Quote { cents: number } }", "Prices.Quote"),
+    ("class Box<T> extends Persistent { value!: T } class Tin extends Box<{ cents: number }> {}", "Tin['value']"),
+    ("class Tin extends Persistent { value; constructor() { super(); this.value = { cents: 5 }; } }", "Tin['value']"),
+    ("class Tin extends Persistent { #a = { cents: 5 }; get value() { return this.#a; } }", "Tin['value']"),
+    ("class Tin extends Persistent { private a = { cents: 5 }; value = this.a; }", "Tin['value']"),
+];
+
+/// The classes that [`DERIVED_TYPES`] use.
+pub const DERIVATION_CLASSES: &str = "class Stall extends Persistent {
+        quote = { cents: 5 }; static createQuote() { return { cents: 5 }; } getQuote() { return { cents: 5 }; } }
+    class Shop extends Persistent {
+        async createReceipt(stall: Ref<Stall>) { return stall.getQuote(); } getRate() { return 1.5; } }";
+
+#[test]
+fn a_rename_is_found_through_each_derivation() {
+    let own_types = ["ReturnType<this['sample']>", "ReturnType<typeof this.sample>", "this['price']"];
+    let mut accepted_types = Vec::new();
+    for (declarations, entry_type) in DERIVED_TYPES.iter().copied().chain(own_types.map(|own_type| ("", own_type))) {
+        let members = format!("a = new PersistentList<{entry_type}>(); sample() {{ return {{ cents: 5 }}; }}");
+        let members = format!("{members} get price() {{ return this.sample(); }}");
+        let source = format!("{DERIVATION_CLASSES} {declarations} {}", format_item(&members));
+        let mut cluster = Cluster::new(&source);
+        cluster.create_item();
+        assert!(cluster.plan_deploy(&source.replace("1.5", "2.5")).unwrap().backfills.is_empty(), "{entry_type}");
+        let result = cluster.plan_deploy(&source.replace("cents", "mills"));
+        if !result.is_err_and(|refusal| refusal.contains("Item.a changes from")) {
+            accepted_types.push((declarations, entry_type));
+        }
+    }
+    assert_eq!(accepted_types, []);
+}
+
+#[test]
+fn an_edit_that_keeps_a_derived_type_needs_nothing() {
+    let mut refused_members = Vec::new();
+    for members in [
+        "fee = 100; a = new PersistentList<Partial<Pick<Item, 'fee'>>>();",
+        "limits = { max: 100 }; a: Item['limits'][] = [];",
+        "fee = 100; a?: Item['fee'] extends number ? number : never;",
+        "a?: keyof Item; open100() {} open1() {} /* Addition. */",
+        "size = 5; fee = 0; a!: Counter; constructor() { super(); this.open(100); }
+         open(fee: number) { this.fee = fee; this.a = new Counter(0, { max: this.size }); }",
+        "fee = 0; a!: Counter; constructor() { super(); this.open(100, 5); }
+         open(fee: number, size: number) { this.fee = fee; this.a = new Counter(0, { max: size * 2 }); }",
+    ] {
+        let edited = members.replace(" 100", " 150").replace("(100", "(150").replace("/* Addition. */", "close() {}");
+        if !store_item(members).0.plan_deploy(&format_item(&edited)).is_ok_and(|plan| plan.backfills.is_empty()) {
+            refused_members.push(members);
+        }
+    }
+    assert_eq!(refused_members, [""; 0]);
+    let members = "a?: keyof Item; open() {}";
+    store_item(members).0.expect_refusal(&format_item(&members.replace("open", "start")), "Item.a changes from");
+}
+
+#[test]
+fn a_bound_changes_with_the_variables_of_a_method_that_the_constructor_calls() {
+    for body in [
+        "const max = 100; this.a = new Counter(0, { max });",
+        "const max = size * 2; this.a = new Counter(0, { max });",
+        "this.assign(0, size); } assign(fee: number, max: number) { this.a = new Counter(0, { max });",
+    ] {
+        let argument = if body.contains("100") { 5 } else { 100 };
+        let members =
+            format!("a!: Counter; constructor() {{ super(); this.open({argument}); }} open(size: number) {{ {body} }}");
+        store_item(&members).0.expect_refusal(&format_item(&members.replace("100", "150")), "assign it a new Counter");
+    }
+}
+
+#[test]
+fn a_confirmation_accepts_an_edited_source_of_a_type_or_a_bound_also_in_a_hotfix() {
+    for members in [
+        "a = new PersistentList<ReturnType<Item['getRate']>>(); getRate() { return 100; }",
+        "a: Counter; constructor(size = 5) { super(); this.a = new Counter(0, { max: Math.min(size, 100) }); }",
+    ] {
+        for mode in [DeployMode::Ordinary, DeployMode::Hotfix, DeployMode::Revert] {
+            let (mut cluster, item) = store_item(members);
+            cluster.deploy(&format_version(2, members, "if (from < 2) console.log();"));
+            let (version, step) =
+                if mode == DeployMode::Revert { (3, "") } else { (2, "if (from < 2) console.log();") };
+            let source = format_version(version, &members.replace("100", "150"), step);
+            if mode == DeployMode::Ordinary {
+                cluster.harness.finish_backfill().unwrap();
+            }
+            let refusal = cluster.plan_in_mode(&source, mode).err().unwrap();
+            assert!(refusal.contains("confirm that with `--accept-change Item.a`"), "{refusal}");
+            cluster.accepted_changes = vec!["Item.a".into()];
+            let other_kind = source.replace("PersistentList<", "PersistentMap<string, ").replace("max:", "min:");
+            assert!(cluster.plan_in_mode(&other_kind, mode).is_err(), "{other_kind}");
+            cluster.install_plan(cluster.plan_in_mode(&source, mode).unwrap());
+            cluster.accepted_changes.clear();
+            cluster.harness.finish_backfill().unwrap();
+            cluster.harness.upgrade_object(item).unwrap();
+            assert!(cluster.plan_deploy(&source).unwrap().backfills.is_empty(), "{source}");
+        }
     }
 }

@@ -308,3 +308,20 @@ fn a_new_optional_property_of_a_task_input_does_not_get_an_undeclared_value() {
     cluster.check_deploy(&format_source("d?: string")).unwrap();
     expect_failed_check(&mut cluster, &format_source("d?: number"), "is no entry of");
 }
+
+#[test]
+fn a_removed_name_can_be_declared_in_another_property() {
+    let format_source = |address: &str, employer: &str| {
+        let members =
+            format!("user?: {{ address: {{ id: number; {address} }}; employer: {{ id: number; {employer} }} }};");
+        format_version(if address.is_empty() || !employer.is_empty() { 2 } else { 1 }, &members, "")
+    };
+    let mut cluster = Cluster::new(&format_source("city?: string", ""));
+    cluster.create_item();
+    cluster.deploy(&format_source("", ""));
+    cluster.deploy(&format_source("", "city?: string"));
+    let source = format_source("city?: string", "city?: string");
+    cluster.expect_refusal(&source, "`--accept-change Item.user.address.city`");
+    cluster.accepted_changes = vec!["Item.user.address.city".into()];
+    cluster.deploy(&source);
+}
