@@ -19,6 +19,7 @@
 - [Quiet vats are refused in a burst of many others](admission/quiet-vats-refused-in-burst.md)
 - [Short waits for locks, or a distant second round, got most queries refused](admission/slow-rounds-shrink-query-windows.md)
 - [Calls that waited for a vat stopped the other calls of a hot object](admission/stream-window-held-by-waiting-calls.md)
+- [After a burst, wide payments kept conflicting with their own stream](admission/wide-payments-collapse.md)
 
 ## backup
 
@@ -34,6 +35,7 @@
 - [A recovery took the uploads of empty disks for proof that a vat had not started](backup/empty-disks-prove-vat-unstarted.md)
 - [With a full spool and a small memory budget, calls and outcome requests got no answer](backup/full-spool-leaves-calls-unanswered.md)
 - [A spare that was idle during a backup stopped every recovery at that backup](backup/idle-spare-stops-recovery.md)
+- [Headers from before a restart made a recovery fail with a false cause](backup/inherited-headers-cause-false-errors.md)
 - [A restore that was killed in its last step could not be repeated](backup/interrupted-restore.md)
 - [A recovery did not find an archive whose `location` ends in the cluster's id](backup/location-ends-in-cluster-id.md)
 - [The loss of a cluster lost up to two upload intervals](backup/loss-is-twice-the-upload-interval.md)
@@ -72,6 +74,7 @@
 - [After a salvage, the participants of one attempt applied different decisions](backup/salvage-splits-decision.md)
 - [A salvage through a returned old node ignored the node that had every commit](backup/salvage-trusts-stale-map.md)
 - [Spares that never started made a salvage impossible](backup/salvage-with-unstarted-spares.md)
+- [The search for partial transactions began in the future after a clock had been ahead](backup/search-starts-at-wrong-time.md)
 - [A truncated list response of S3 failed a restore at once](backup/truncated-listing-is-not-repeated.md)
 - [A start without the volumes flagged intact disks as rolled back](backup/unmounted-volume-flags-rollback.md)
 - [`restore --until TIME` omitted acknowledged calls after a jump of the hybrid clock](backup/until-extrapolates-across-clock-jump.md)
@@ -138,6 +141,7 @@
 - [The race detector let a right be sold twice](concurrency/race-detector-misses.md)
 - [A read next to the end of a concurrent function was not checked](concurrency/read-next-to-join.md)
 - [The race check missed a read through a prototype](concurrency/read-through-prototype.md)
+- [A job oversold if a package or a call of `resolve` passed on its check](concurrency/relayed-check-oversells.md)
 - [Reordered updates committed wrong amounts](concurrency/reordered-updates.md)
 - [Concurrent functions committed the order of their execution](concurrency/reordered-writes.md)
 - [A serial execution committed the right values in the wrong records](concurrency/serial-execution-exchanges-values.md)
@@ -214,6 +218,7 @@
 - [An edit in the body of a method was refused as a change of a field's type](deploys/method-edit-changes-field-type.md)
 - [`migrate` read a method in place of an undefined field](deploys/method-hides-undefined-field.md)
 - [A migration read another object in the middle of its migration](deploys/migration-reads-unfinished-object.md)
+- [A migration was repeated for each of thousands that interleaved with it](deploys/migration-repeats-for-each-inner-one.md)
 - [A migration ran within the transaction of its first caller](deploys/migration-runs-within-caller.md)
 - [A migration moved a renumbered enum member without converting it](deploys/moved-enum-member-is-misread.md)
 - [A moved enum member passed for a converted one](deploys/moved-enum-member-passes-for-converted.md)
@@ -278,6 +283,7 @@
 - [The input type of a task queue could never change](deploys/task-type-cannot-change.md)
 - [A template literal hid the migration of a bundle of 0.1.0](deploys/template-literal-hides-migration.md)
 - [A step that a deploy cannot analyze gives an idle object another value](deploys/unchecked-step-diverges.md)
+- [An undeclared field that was `undefined` hid a newer method](deploys/undefined-field-hides-method.md)
 - [An unneeded `--accept-change` in a script confirmed every later change](deploys/unneeded-acceptance-confirms-later-change.md)
 - [An application that an unreleased build deployed does not load](deploys/unreleased-bundle-does-not-load.md)
 - [A value that was stored without a type was read as another type](deploys/untyped-value-misread.md)
@@ -314,6 +320,7 @@
 - [A repair kept a destination that no replica reached](directory/repair-keeps-blocked-destination.md)
 - [A returned node deleted a removed replica that had become the last copy](directory/returned-node-deletes-last-copy.md)
 - [A successor's older copy made a node delete the newest one](directory/stale-successor.md)
+- [`upgrade status` offered a way back that no node had](directory/status-offers-impossible-downgrade.md)
 - [An isolated node's map was taken for the cluster's](directory/unconfirmed-cluster-map.md)
 - [The upgrade from 0.2.0 cancelled a move to added nodes](directory/upgrade-cancels-move.md)
 
@@ -322,6 +329,7 @@
 - [A node that had missed a rollback to before the first deploy made all nodes unready](disks/abandoned-deploy-makes-nodes-unready.md)
 - [A vat that only an abandoned history had kept its disk stale](disks/abandoned-vat-keeps-disk-stale.md)
 - [With the Helm chart, the restore of one volume snapshot lost commits](disks/chart-keeps-witness-on-data-volume.md)
+- [After a `chmod -R` of running nodes, a power loss made every disk untrusted](disks/chmod-and-power-loss.md)
 - [A `chown -R` and one failed disk stopped the cluster](disks/chown-and-empty-disk-lose-cluster.md)
 - [A copied disk waited forever for a removed node](disks/copied-disk-waits-for-removed-node.md)
 - [An old copy of a disk acknowledged a deposed leader](disks/copy-follows-deposed-leader.md)
@@ -356,6 +364,7 @@
 - [Disks that returned at the upgrade from 0.1.0 vouched for a vat of their replacements](disks/returned-disks-found-vat-again.md)
 - [A rollback to copies from different times left transactions partial, and listed none](disks/rollback-hides-partial-transactions.md)
 - [Accepted copies elected each other beside a later replica, or got no leader](disks/rollback-ignores-latest-replica.md)
+- [A second rollback reinstated a vat that an abandoned deploy had migrated](disks/rollback-reinstates-abandoned-deploy.md)
 - [`accept-rollback` took snapshots that were 50 ms apart for one moment, and listed no partial transaction](disks/rollback-takes-snapshots-for-one-moment.md)
 - [Three rollbacks passed an intact witness](disks/rollbacks-that-passed-the-witness.md)
 - [Partly open: a rolled-back block device loses commits while its witnesses are down](disks/rolled-back-device.md)
@@ -366,6 +375,7 @@
 - [On slow disks, healthy mirrors were replaced and healthy vats were reported as unavailable](disks/timeouts-ignore-sync-time.md)
 - [A truncated log passed as intact](disks/truncated-log.md)
 - [Two old copies from one stop lose commits](disks/two-old-copies.md)
+- [After a rollback had undone a drain, the cluster directory lacked that node](disks/undone-drain-leaves-node-unlisted.md)
 - [A disk that the accepted copies had never met returned as trusted](disks/unknown-disk-misses-rollback.md)
 - [After the upgrade from 0.1.0, replacement disks vouched for a lost vat](disks/upgrade-founds-lost-vat.md)
 - [A zeroed sector of the last log write lost a commit](disks/zeroed-log-sector.md)
@@ -377,6 +387,7 @@
 - [TLS state and spare capacity escaped the memory budget](memory/connection-state-exceeds-budget.md)
 - [The engines of many shards filled the memory budget for good](memory/engines-of-shards-exhaust-memory.md)
 - [An execution within the limits was `overloaded` forever](memory/execution-overloaded-forever.md)
+- [One query that timed out made its node refuse every large call](memory/expired-query-keeps-its-room.md)
 - [HTTP watches held results, their JSON and threads outside every limit](memory/http-watch-results.md)
 - [Calls that read many long keys exceeded the memory budget](memory/long-read-keys-exceed-budget.md)
 - [After the return of a lost vat, queued handlers kept the memory that they waited for](memory/queued-handlers-keep-vats-active.md)
@@ -503,6 +514,7 @@
 - [Replicas that disagreed on a committed entry kept serving](replication/diverged-replicas-serve.md)
 - [A clock that ran fast fired timers early while a third node was down](replication/drifting-clock-fires-timers-early.md)
 - [Three bugs of idle vats](replication/idle-vats.md)
+- [A replica of an abandoned history won elections at the upgrade, and overwrote acknowledged calls](replication/later-member-overwrites-commits.md)
 - [Calls timed out while a majority needed a snapshot](replication/majority-needs-snapshot.md)
 - [During a move, one failure domain held half or most of the voters](replication/move-gives-domain-a-majority.md)
 - [A cluster whose disks were all slow stopped committing](replication/slow-syncs.md)
@@ -529,6 +541,7 @@
 - [Dates, Chinese text and a function's name differed from Node.js](runtime/dates-and-collation.md)
 - [A changed copy of an entry was lost after two writes, and a stored one was reported as lost](runtime/entry-copy-has-wrong-source.md)
 - [The new rule for copies of entries lost a debit, and aborted correct programs](runtime/entry-copy-rule-loses-and-refuses-changes.md)
+- [A change of an entry's copy was lost if a value from another copy equaled it](runtime/equal-value-hides-lost-entry-change.md)
 - [A cursor escaped the range of `listPage`, and `{ ...this }` returned an index's own reference](runtime/index-gives-excess-authority.md)
 - [An index took an accessor for a field, and a deleted field for none](runtime/index-misjudges-fields.md)
 - [A job counted the retry of a dead letter before its failure](runtime/job-counts-retry-before-failure.md)
@@ -584,6 +597,7 @@
 - [A restore accepted a key from before its backup](secrets/restore-accepts-older-key.md)
 - [After a restore, `replaceRef` returned the token of a revoked holder](secrets/restore-reissues-token.md)
 - [A default restore revived replaced tokens](secrets/restore-revives-tokens.md)
+- [An accepted rollback made revoked references work again](secrets/rollback-undoes-revocations.md)
 - [An accepted rollback revived a replaced token](secrets/rollback-undoes-rotation.md)
 - [Leads on rotations and salvages](secrets/rotation-and-salvage-leads.md)
 - [A rotation made `node add` deny a node that it had added](secrets/rotation-denies-added-node.md)
@@ -623,6 +637,7 @@
 - [The loads' partitions dropped no packet between nodes](testing/partitions-dropped-no-packets.md)
 - [Two tests of the record timed out on a saturated machine](testing/record-tests-time-out.md)
 - [Bugs that the simulator found](testing/simulator-bugs.md)
+- [The simulator guessed no rows, left drains unfinished, and failed some correct runs](testing/simulator-gaps.md)
 
 ## tools
 
@@ -664,6 +679,7 @@
 - [The reservation of a long call outlived its leader by up to 10.5 s](transactions/orphaned-reservation.md)
 - [A replica that had a commit gave no outcome without a majority](transactions/outcome-without-majority.md)
 - [A call that never ran aborted its transaction for a lost timeline](transactions/queued-call-names-lost-timeline.md)
+- [A call starved when its waits outlasted its reservations](transactions/reservation-expires-during-wait.md)
 - [Results never expired](transactions/results-never-expire.md)
 - [A small scan failed for rows that it had not asked for](transactions/scan-limits.md)
 - [Two fixes made transactions with large scans hang](transactions/scan-validation.md)

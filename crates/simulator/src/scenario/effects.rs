@@ -32,11 +32,15 @@ const ENTRY_SOURCE: &str = "import { Persistent, getRef } from 'vatline';
       startVisits(jobId: string) { return startVisits(this, jobId); }
     }";
 
+/// The most messages that a job sends at once in one vat.
+const MAX_JOB_BATCH_SIZE: i64 = 64;
+
 pub fn run_effect_scenario(seed: u64) -> Result<Statistics, Violation> {
     let mut rng = SmallRng::seed_from_u64(seed);
     let (options, mut fault_kinds) = (draw_options(&mut rng), draw_fault_kinds(&mut rng));
     fault_kinds.retain(|&kind| kind != FaultKind::Deploy);
     tracing::info!(?options, ?fault_kinds, "scenario");
+    let can_job_fill_outbox = options.settings.transaction.max_outbox_messages <= MAX_JOB_BATCH_SIZE;
     let mut simulation = Simulation::with_engine(rng.random(), options, create_script_engine);
     let dispatchers = create_dispatchers(&mut simulation)?;
 
@@ -58,7 +62,10 @@ pub fn run_effect_scenario(seed: u64) -> Result<Statistics, Violation> {
     injector.run(&mut simulation, time)?;
     simulation.end_faults();
     for step in steps {
-        if let ResponseBody::Aborted { failure, .. } = simulation.wait_for_task(step, PROGRESS_TIMEOUT)? {
+        let wait = |simulation: &mut Simulation| simulation.wait_for_task(step, PROGRESS_TIMEOUT);
+        // A full outbox refuses each step that sends to it.
+        let response = if can_job_fill_outbox { wait_for_jobs(&mut simulation, wait)? } else { wait(&mut simulation)? };
+        if let ResponseBody::Aborted { failure, .. } = response {
             let is_expected = matches!(
                 failure.code,
                 ErrorCode::TimelineUnavailable | ErrorCode::Overloaded | ErrorCode::ErrorExpired
@@ -78,15 +85,35 @@ pub fn run_effect_scenario(seed: u64) -> Result<Statistics, Violation> {
     for _ in 0..2 {
         simulation.run_for(Duration::from_secs(2))?;
         for &dispatcher in &dispatchers {
-            simulation.retry_check(|simulation| {
+            let check_events = |simulation: &mut Simulation| {
                 while commit_call(simulation, dispatcher, "workOnTasks", &[1.into()])?.as_i64() > Some(0) {}
                 let violations = commit_call(simulation, dispatcher, "listViolations", &[])?;
                 ensure!(violations.as_array() == Some(&[]), Promise::Progress, "events={}", violations.to_json());
                 Ok(())
-            })?;
+            };
+            wait_for_jobs(&mut simulation, |simulation| simulation.retry_check(check_events))?;
         }
     }
     Ok(Statistics::collect(&simulation))
+}
+
+/// Repeats `wait` after its timeout if at least a batch of messages was delivered meanwhile. Each seed can start 24 jobs, whose
+/// visits take over a minute if the settings move each to the background lane.
+fn wait_for_jobs<T>(
+    simulation: &mut Simulation,
+    mut wait: impl FnMut(&mut Simulation) -> Result<T, Violation>,
+) -> Result<T, Violation> {
+    let count_deliveries = |Simulation { cluster, .. }: &Simulation| -> u64 {
+        let reports = cluster.list_nodes().filter_map(|node| cluster.get_report(node));
+        reports.map(|report| report.transactions.messages_delivered_total).sum()
+    };
+    loop {
+        let min_count = count_deliveries(simulation) + MAX_JOB_BATCH_SIZE as u64;
+        match wait(simulation) {
+            Err(Violation { promise: Promise::Progress, .. }) if count_deliveries(simulation) >= min_count => {}
+            result => return result,
+        }
+    }
 }
 
 fn create_dispatchers(simulation: &mut Simulation) -> Result<Vec<Token>, Violation> {
