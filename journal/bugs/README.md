@@ -157,8 +157,10 @@
 - [Deploys did not compare a `declare` field](deploys/ambient-field-is-unchecked.md)
 - [A backfill never reached some idle vats](deploys/backfill-omits-idle-vats.md)
 - [The backfill after an upgrade skipped the step of a rolled-back class](deploys/backfill-skips-rolled-back-step.md)
+- [A deploy before the finalization stored jobs and tasks that 0.4.0 could not handle](deploys/built-in-classes-precede-finalization.md)
 - [A migration that converted an enum and changed a discriminant aborted](deploys/changed-discriminant-aborts-migration.md)
 - [`migration status` stalled every node whose vats were not cached](deploys/class-counts-stall-cold-nodes.md)
+- [An edited initializer or argument was refused as a change of another field's type](deploys/code-edit-changes-field-type.md)
 - [A deploy changed a computed bound of a Counter unnoticed](deploys/computed-counter-bound-changes-unnoticed.md)
 - [An object of 0.1.0 missed a computed initializer](deploys/computed-initializer-of-first-release-is-lost.md)
 - [A correct conditional step aborted every call](deploys/conditional-step-aborts.md)
@@ -175,6 +177,7 @@
 - [The deploy check trusted migrations that did not do the work](deploys/deploy-trusts-migration.md)
 - [A deploy relied on a leader's uncommitted rows](deploys/deploy-trusts-uncommitted-rows.md)
 - [A deploy relied on a deposed leader's search for messages](deploys/deposed-leader-omits-pending-message.md)
+- [A change of a derived type deployed without a version](deploys/derived-type-changes-unchecked.md)
 - [A destroyed index refused the removal of its field, and of `Indexed`](deploys/destroyed-index-refuses-deploy.md)
 - [A destroyed task queue refused each change of its reply methods](deploys/destroyed-queue-keeps-reservations.md)
 - [A deploy exchanged the names in an array pattern of a pending timer](deploys/destructured-parameters-exchanged.md)
@@ -240,14 +243,17 @@
 - [Deploying the unchanged source changed a migration that 0.1.0 left pending](deploys/pending-migration-of-first-release.md)
 - [A property changed to another enum of its field](deploys/property-changes-to-sibling-enum.md)
 - [A query failed with an exception that its object's `migrate` throws in no transaction](deploys/query-trusts-upgrade-in-memory.md)
+- [A deploy changed the input of one queue unnoticed if another queue kept that type](deploys/queue-input-matches-another-queue.md)
 - [A raised version was taken for a rollback](deploys/raised-version-as-rollback.md)
 - [A step that recomputed a stale nested property aborted](deploys/recomputed-property-aborts.md)
 - [The unchanged source over release 0.2.0 was refused with the remedy to deploy it first](deploys/refusal-names-unchanged-source.md)
 - [A refused deploy let a concurrent one remove a class that has objects](deploys/refused-deploy-ends-retirement.md)
 - [A deploy was reported as refused, and was installed](deploys/refused-deploy-is-installed.md)
+- [The remedy for a new statement of `migrate` skipped it, or repeated an earlier step](deploys/remedy-skips-or-repeats-step.md)
 - [Edits of a method that steps call exhausted the size limit of a bundle](deploys/remote-dependencies-exhaust-bundle-limit.md)
 - [The history forgot a removed field whose name a migration assigned](deploys/removed-field-returns-stale.md)
 - [Removing a map made entries of another unreadable](deploys/removed-map-blocks-other-map.md)
+- [A removed property refused a namesake in another property](deploys/removed-name-refuses-other-parent.md)
 - [A renamed property of an entry was refused in every nested object](deploys/removed-name-refuses-unrelated-property.md)
 - [A removed field, property or enum value returned with another meaning](deploys/removed-name-returns.md)
 - [A removed overriding initializer precedes an initializer of the base class](deploys/removed-override-precedes-base-initializer.md)
@@ -280,6 +286,7 @@
 - [A stored deploy that a node could not install was reported as refused](deploys/stored-deploy-reported-as-refused.md)
 - [A call on a hot object set a timer for a method that a deploy was removing](deploys/streamed-timer-escapes-retirement.md)
 - [`super.migrate` skipped or repeated the step of a base class](deploys/super-migrate-skips-step.md)
+- [A task that was enqueued during a dry run stopped its queue](deploys/task-during-deploy-stops-queue.md)
 - [The input type of a task queue could never change](deploys/task-type-cannot-change.md)
 - [A template literal hid the migration of a bundle of 0.1.0](deploys/template-literal-hides-migration.md)
 - [A step that a deploy cannot analyze gives an idle object another value](deploys/unchecked-step-diverges.md)
@@ -372,6 +379,7 @@
 - [A second `accept-rollback` reinstated the vats of an omitted node, and reported no partial transaction](disks/second-rollback-hides-partial-transactions.md)
 - [A start on an old snapshot hid the next rollback](disks/second-rollback-passes-witness.md)
 - [A node without replicas served data that its witness proved old](disks/single-node-serves-rolled-back-data.md)
+- [On slow disks, clients and calls that create vats reported outages of a healthy cluster](disks/slow-elections-pass-for-outages.md)
 - [On slow disks, healthy mirrors were replaced and healthy vats were reported as unavailable](disks/timeouts-ignore-sync-time.md)
 - [A truncated log passed as intact](disks/truncated-log.md)
 - [Two old copies from one stop lose commits](disks/two-old-copies.md)
@@ -406,6 +414,7 @@
 
 - [Wrong answers about dead letters](messages/dead-letter-answers.md)
 - [A deposed leader omitted the dead letters of its successor](messages/deposed-leader-omits-dead-letter.md)
+- [The first tasks of a queue aborted concurrent async functions](messages/first-enqueue-aborts-concurrent-functions.md)
 - [The backlog of messages grew without bound when handlers sent](messages/handlers-defeat-backpressure.md)
 - [A long call blocked the other senders of its vat](messages/long-call-holds-channel.md)
 - [A channel waited for the probe of each lost vat in turn](messages/lost-vats-detected-in-turn.md)
