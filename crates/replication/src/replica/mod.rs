@@ -103,6 +103,8 @@ pub(crate) struct Replica {
     idle_state: Option<IdleState>,
     /// The time from which the delay of a deactivation counts. It can be in the future.
     pub used_until: Duration,
+    /// The replica was loaded for its first election after a rollback, and has not deactivated its timeline since.
+    pub is_loaded_for_rollback: bool,
 }
 
 impl Replica {
@@ -148,6 +150,7 @@ impl Replica {
             has_reached_leader: false,
             idle_state: None,
             used_until: Duration::ZERO,
+            is_loaded_for_rollback: false,
         })
     }
 

@@ -95,6 +95,7 @@ impl Replicator {
                 // The record of its reinstatement may not be durable yet.
                 replica.last_sequence = self.context.outbox.last_sequence();
                 replica.begin_rollback_survey();
+                replica.is_loaded_for_rollback = true;
             }
             self.pins.values_mut().for_each(|pin| pin.handle_load(&replica));
             self.replicas.insert(timeline, replica);

@@ -62,6 +62,7 @@ impl Replicator {
         let Some(end) = self.find_leader_end(timeline) else { return };
         self.with_replica(timeline, |replica, context| {
             if replica.is_quiescent_leader() {
+                replica.is_loaded_for_rollback = false;
                 replica.deactivate(context, IdleState::new(work, retry_time, end.last_turn.epoch));
                 if work.undelivered_count > 0 {
                     context.idle.undelivered_counts.insert(timeline, work.undelivered_count);
@@ -106,7 +107,10 @@ impl Replicator {
         } = self.context.config;
         let (context, free_count) = (&self.context, self.count_free_slots());
         let free_share = (DELAY_RANGE as usize * free_count / max_count.saturating_sub(min_count).max(1)) as u32;
-        context.now >= replica.used_until + deactivation_delay * free_share.clamp(1, DELAY_RANGE) / DELAY_RANGE
+        // Further reinstated timelines wait for its slot, and need every node until they get one.
+        let is_slot_awaited = replica.is_loaded_for_rollback && free_count == 0;
+        let min_share = u32::from(!is_slot_awaited);
+        context.now >= replica.used_until + deactivation_delay * free_share.clamp(min_share, DELAY_RANGE) / DELAY_RANGE
             && self.can_deactivate(replica)
     }
 

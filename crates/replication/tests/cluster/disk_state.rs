@@ -161,6 +161,33 @@ fn acceptance_loads_few_replicas_at_a_time_and_the_most_recent_copy_of_each_wins
 }
 
 #[test]
+fn reinstated_timeline_yields_its_slot_without_the_delay_of_a_deactivation() {
+    const TIMELINE_COUNT: u32 = 200;
+    let mut cluster = start_idle_cluster(3, TIMELINE_COUNT, |config| {
+        (config.min_active_replica_count, config.max_active_replica_count) = (0, 4);
+    });
+    cluster.config.max_campaign_count = 24;
+    [NODE_1, NODE_2, NODE_3].into_iter().for_each(|node| install_copy(&mut cluster, node, None));
+    cluster.heal_faults();
+    assert_leaderless(&mut cluster);
+    cluster.accept_rollback();
+    let mut leaderless_timelines = Vec::from_iter((0..TIMELINE_COUNT).map(TimelineId));
+    let start_time = cluster.now;
+    cluster.run_until(ms(120_000), |cluster| {
+        leaderless_timelines.retain(|&timeline| cluster.find_leader(timeline).is_none());
+        for node in [NODE_1, NODE_2, NODE_3] {
+            while let Some(timeline) = cluster.get_replicator(node).poll_unused_timeline() {
+                cluster.get_replicator(node).deactivate_timeline(timeline, None);
+            }
+        }
+        leaderless_timelines.is_empty()
+    });
+    // It takes over 20 rounds of activations, and the shortest delay of a deactivation is 1.875 s.
+    let duration = cluster.now - start_time;
+    assert!(duration < ms(35_000), "duration={duration:?}");
+}
+
+#[test]
 fn node_that_crashes_during_the_acceptance_is_awaited_until_the_operator_omits_it() {
     for is_omitted in [false, true] {
         let (mut cluster, step_count) = start_cluster_on_three_copies();

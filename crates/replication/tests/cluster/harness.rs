@@ -130,7 +130,8 @@ pub struct Cluster {
     pub active_version: ClusterVersion,
     pub frame_count: u64,
     pub sent_bytes: u64,
-    config: Config,
+    /// That of the nodes that start from now on.
+    pub config: Config,
     in_flight: BTreeMap<(Duration, u64), (NodeId, NodeId, Vec<u8>)>,
     message_count: u64,
     last_fence: Timestamp,
