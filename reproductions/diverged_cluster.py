@@ -36,6 +36,16 @@ async def wait_until_settled(cluster):
     assert await cluster.wait_until_healthy(60), "the cluster is not healthy"
 
 
+async def wait_for_leaders(cluster):
+    """Returns the first status without a leaderless timeline, or the last of 40. An activation or a move has no leader for a moment."""
+    for _ in range(40):
+        status = await cluster.get_status()
+        if status["leaderless_timeline_count"] == 0:
+            break
+        await asyncio.sleep(0.5)
+    return status
+
+
 async def fork_histories(vat_count=700):
     """Returns a cluster of 0.4.0 that has accepted a rollback and whose node 4 is stopped, and its boxes."""
     cluster, boxes = await create_cluster(SOURCE, 3, CONFIGURATION, binary=os.environ["VATLINE_V4_BINARY"]), []
@@ -88,12 +98,7 @@ async def create_diverged_cluster():
     await cluster.run_command("upgrade", "finalize")
     await asyncio.sleep(3)
     assert None not in await send_to_all(cluster, boxes, "addAmount", 1000, total_timeout=5), "a vat is unavailable before the trigger"
-    # A vat that is being activated or deactivated has no leader for a moment.
-    for _ in range(40):
-        status = await cluster.get_status()
-        if status["leaderless_timeline_count"] == 0:
-            break
-        await asyncio.sleep(0.5)
+    status = await wait_for_leaders(cluster)
     diverged_counts = [len(node["diverged_timelines"]) for node in status["nodes"]]
     assert diverged_counts[:2] == [0, 0] and diverged_counts[2] > 0 and status["leaderless_timeline_count"] == 0, f"diverged_counts={diverged_counts}"
     print("diverged_counts:", diverged_counts)

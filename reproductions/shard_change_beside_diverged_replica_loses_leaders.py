@@ -5,7 +5,7 @@
 import asyncio
 import signal
 
-from diverged_cluster import create_diverged_cluster, send_to_all
+from diverged_cluster import create_diverged_cluster, send_to_all, wait_for_leaders
 from harness import IS_CONTROL, run_script
 
 
@@ -16,7 +16,7 @@ async def check_product():
     cluster.start_node(1)
     await asyncio.sleep(15)
     failed_count = (await send_to_all(cluster, boxes, "getTotal", endpoint="query", total_timeout=3, timeout=3)).count(None)
-    status = await cluster.get_status()
+    status = await wait_for_leaders(cluster)
     leaderless_count = status["leaderless_timeline_count"]
     return failed_count == leaderless_count == 0, (f"expected that the majority continues; got leaderless_count={leaderless_count}, failed_count={failed_count} "
                                                    f"and moving_timeline_count={status['moving_timeline_count']} with all nodes running")

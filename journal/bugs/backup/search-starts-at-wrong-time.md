@@ -11,4 +11,4 @@ The two timeouts of the search now also grow with the number of timelines. By re
 
 **Cost.** While the hybrid clock is ahead, the search reads every turn since it jumped.
 
-**Tests.** `a_partial_transaction_is_listed_although_the_salvaged_vat_ends_at_a_later_time` and `a_bound_of_the_clock_selects_turns_with_an_earlier_time`.
+**Tests.** `a_partial_transaction_is_listed_although_the_salvaged_vat_ends_at_a_later_time` and `a_bound_of_the_clock_selects_turns_with_an_earlier_time`. The first fails if the search does not set `is_since_clock`, and the second if the node ignores it.

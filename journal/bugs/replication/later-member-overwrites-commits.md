@@ -28,4 +28,6 @@ After an accepted rollback, these messages and the comparison of digests no long
 If only one node of the surviving history runs, and it has applied nothing that contradicts the candidate, it votes: the two disks are then those of an ordinary move that this node has missed. The same holds if that history was changing its own membership at the stop.
 
 **Tests.** `later_member_of_another_history_overwrites_no_acknowledged_entry`, `later_member_that_disagrees_gets_no_vote_at_cluster_version_1` and `diverged_replica_is_found_before_the_finalization_after_a_rollback_unless_it_runs_the_previous_release` failed before.
-`later_member_of_the_same_history_gets_the_vote_of_a_replica_that_is_behind` guards the ordinary case, and `isolated_replica_is_diverged_if_the_timeline_continues_without_it_and_no_link_is_cut` the status.
+`later_member_of_the_same_history_gets_the_vote_of_a_replica_that_is_behind` guards the ordinary case, and `isolated_replica_is_diverged_if_the_timeline_continues_without_it_and_no_link_is_cut` fails if the status ignores isolated replicas.
+
+The refused replicas now outlast the upgrade also where no conflict is known, which exposed [another bug](foreign-removal-deletes-new-voter.md).

@@ -302,8 +302,9 @@ impl Replicator {
                 let sender = ReplicaId { node: sender, serial: route.sender_serial };
                 return replica.report_conflict(&mut self.context, sender, false);
             }
-            // Its membership can be of another history than the sender's.
-            Some(replica) if replica.has_conflict(&self.context) => None,
+            // Its membership can be of another history than the sender's. In one history, a node gets a later serial only
+            // after the removal of this replica.
+            Some(replica) if replica.has_conflict(&self.context) || replica.member.id.serial < addressed.serial => None,
             Some(replica) => Some(replica.membership()),
             None => self.tombstones.get(&route.timeline).map(|tombstone| &tombstone.membership),
         };

@@ -36,9 +36,12 @@ impl Replicator {
 
     pub(super) fn delete_replica(&mut self, timeline: TimelineId, membership: Arc<Membership>, successors: &[NodeId]) {
         let Some(replica) = self.replicas.get(&timeline) else { return };
-        // A later version from an earlier term than the last applied entry is of another history; see `crate::conflicts`.
+        // A removal is of another history if it has a later version from an earlier term than the last applied entry, or an
+        // earlier generation than the addition of the replica; see `crate::conflicts`.
         let applied = &replica.log().applied;
-        if membership.version > applied.membership.version && membership.term < applied.term {
+        if (membership.version > applied.membership.version && membership.term < applied.term)
+            || (membership.has_removed(replica.member.id) && membership.generation < replica.member.generation)
+        {
             return;
         }
         let tombstone = if replica.is_diverged(&self.context) && membership == applied.membership {

@@ -254,6 +254,41 @@ fn majority_moves_between_shards_beside_a_diverged_replica() {
     }
 }
 
+/// The log of node 4 continues that of nodes 1 and 2, so no conflict is known when they add node 4 under another serial.
+/// With the first `moves` its own serial is the lower one, and with the second the higher one.
+#[test]
+fn replica_of_another_history_without_a_known_conflict_removes_no_new_voter() {
+    for (moves, generation) in [(&[[1, 2, 4]][..], 1), (&[[2, 1, 3], [1, 2, 3], [1, 2, 4]], 4)] {
+        let [mut cluster, mut fork] = [(); 2].map(|()| start_idle_cluster(4, 1, |_| {}));
+        for (generation, ids) in (1..).zip(moves) {
+            start_move(&mut fork, generation, ids);
+            fork.run_for(ms(4_000));
+        }
+        [NODE_3, NODE_4].into_iter().for_each(|node| cluster.kill_node(node));
+        cluster.get_machine(NODE_4).disk = copy_disk(&mut fork, NODE_4);
+        let shard = NODE_1.with_shard(1);
+        cluster.add_node(shard);
+        cluster.start_node(NODE_4);
+        // The shard then joins before node 4.
+        cluster.get_replicator(NODE_1).start_handshake(shard);
+        cluster.run_for(ms(3_000));
+        let has_replica =
+            |cluster: &mut Cluster, node| cluster.get_replicator(node).get_replica_status(TIMELINE).is_some();
+        cluster.get_replicator(NODE_1).reconfigure(TIMELINE, generation, &[shard, NODE_2, NODE_4]);
+        cluster.run_until(ms(5_000), |cluster| {
+            let status = cluster.get_replicator(NODE_2).get_replica_status(TIMELINE).unwrap();
+            status.membership.find_member(NODE_4).is_some()
+        });
+        // Node 4 does not learn from these two that their history has removed its serial.
+        cluster.cut_links.extend([(NODE_4, NODE_1), (NODE_4, NODE_2)]);
+        assert!(has_replica(&mut cluster, NODE_4), "moves={moves:?}");
+        cluster.run_for(ms(5_000));
+        assert!(has_replica(&mut cluster, shard), "moves={moves:?}");
+        cluster.cut_links.clear();
+        commit_steps(&mut cluster);
+    }
+}
+
 /// Returns a stopped cluster as after an `accept-rollback` of release 0.4.0. Node 4 has a history with later terms, in which
 /// the timeline has made `moves`. Nodes 1 and 2 have since acknowledged `step_count` steps, and have stopped at the last.
 fn start_cluster_with_later_member(moves: &[[u32; 3]], step_count: u64, forked_step_count: u64) -> Cluster {
