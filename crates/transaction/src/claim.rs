@@ -33,7 +33,12 @@ pub(crate) enum Retention {
 
 impl Retention {
     /// Distinguishes the upgrades that a handler requires from all others.
-    pub const HANDLER_UPGRADE: Self = Self::UntilExpired;
+    const HANDLER_UPGRADE: Self = Self::UntilExpired;
+
+    /// Returns that of an upgrade that a transaction with the claim `requester` requires.
+    pub fn for_upgrade(requester: Option<Claim>) -> Self {
+        if matches!(requester, Some(Claim::Inbox { .. })) { Self::HANDLER_UPGRADE } else { Self::UntilAcknowledged }
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

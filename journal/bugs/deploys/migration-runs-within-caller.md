@@ -27,7 +27,7 @@ Reading the executor showed four ways in which a transaction could then wait for
 |---|---|
 | The upgrade of a handler sends to the full channel that this handler blocks | It is exempt from backpressure, like the handler |
 | The root's copy of a hot row still shows the object as outdated | The copies that the execution has read are dropped |
-| A sequencer meets an outdated object, whose failed upgrade only the executor knows of | The call commits outside the stream |
+| A sequencer meets an outdated object, whose failed upgrade only the executor knows of | The call commits outside the stream. See also [upgrades-starve-their-requesters.md](upgrades-starve-their-requesters.md) |
 | The handler that frees memory waits for an upgrade, which waits for memory | An upgrade waits only for the log |
 
 ## Test

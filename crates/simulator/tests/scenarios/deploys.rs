@@ -264,3 +264,74 @@ fn upgrade_that_needs_a_lost_timeline_aborts_only_a_call_that_still_requires_it(
     assert_eq!(wait_for_errors(&mut simulation, &[task])?, [Some(ErrorCode::TimelineUnavailable)]);
     Ok(())
 }
+
+/// Submits `steps` from alternating roots, 200 microseconds apart. Returns the executions that their commits have taken.
+fn count_executions(simulation: &mut Simulation, steps: &[Step], call_count: u8) -> Result<u64, Violation> {
+    let previous_count = sum_reports(simulation, None, |report| report.executions_total);
+    let mut tasks = Vec::new();
+    for (index, root) in (0..call_count).zip([B, C].into_iter().cycle()) {
+        tasks.push(simulation.submit_call(root, [&[append(root, index)], steps].concat()).1);
+        simulation.run_for(Duration::from_micros(200))?;
+    }
+    tasks.into_iter().try_for_each(|task| expect_commit(simulation, task))?;
+    Ok(sum_reports(simulation, None, |report| report.executions_total) - previous_count)
+}
+
+#[test]
+fn hot_row_that_selects_another_outdated_object_for_each_call_keeps_its_stream() -> TestResult {
+    const CALL_COUNT: u8 = 60;
+    let mut simulation = start_cluster()?;
+    let select = |alternatives| [Step::Select { source: get_field(A, 0), alternatives }];
+    let current_count = count_executions(&mut simulation, &select(vec![read(A, 1)]), CALL_COUNT)?;
+    let accesses = (1..=CALL_COUNT)
+        .map(|index| create_outdated_object(&mut simulation, get_field(A, index), vec![append(A, 100 + index)]));
+    let steps = select(accesses.collect::<Result<_, _>>()?);
+    let outdated_count = count_executions(&mut simulation, &steps, CALL_COUNT)?;
+    for index in 1..=CALL_COUNT {
+        assert_eq!(get_length(&mut simulation, A, 100 + index)?, 1, "index={index}");
+    }
+    assert!(outdated_count < 4 * current_count, "outdated_count={outdated_count}, current_count={current_count}");
+    Ok(())
+}
+
+/// Only the sequencer's execution finds the object outdated, as it does for the calls that are on their way at a deploy.
+#[test]
+fn call_joins_its_stream_again_after_the_upgrade_of_an_object_in_its_root() -> TestResult {
+    const CALL_COUNT: u8 = 20;
+    let mut simulation = start_cluster()?;
+    let mut calls = Vec::new();
+    for index in 100..100 + CALL_COUNT {
+        let access = create_outdated_object(&mut simulation, get_field(B, index), Vec::new())?;
+        let Step::IfUnequal { fields, .. } = access else { unreachable!() };
+        let mut alternatives = vec![read(A, 1); 100];
+        alternatives[62..].fill(access);
+        let select = Step::Select { source: get_field(A, 0), alternatives };
+        calls.push(vec![Step::Read(fields[0]), Step::Read(fields[1]), select]);
+    }
+    count_executions(&mut simulation, &[append(A, 0)], 60)?;
+    let count_members = |simulation: &Simulation| sum_reports(simulation, None, |report| report.linked_members_total);
+    let previous_count = count_members(&simulation);
+    let tasks = Vec::from_iter(calls.into_iter().map(|steps| simulation.submit_call(B, steps).1));
+    tasks.into_iter().try_for_each(|task| expect_commit(&mut simulation, task))?;
+    assert_eq!(count_members(&simulation) - previous_count, u64::from(CALL_COUNT));
+    Ok(())
+}
+
+#[test]
+fn started_calls_are_not_refused_for_the_queue_of_their_slow_upgrades() -> TestResult {
+    let mut simulation = start_cluster()?;
+    let mut access = create_outdated_object(&mut simulation, get_field(A, 1), Vec::new())?;
+    let Step::IfUnequal { steps, .. } = &mut access else { unreachable!() };
+    let Step::RequireUpgrades(upgrades) = &mut steps[0] else { unreachable!() };
+    // Each scan takes a round trip.
+    let scan =
+        |start| Step::Scan { timeline: C, start, end: start + 1, limit: 1, is_reverse: false, is_removing: false };
+    let slow_steps = Vec::from_iter([Step::ExceedBudget].into_iter().chain((0..100).map(scan)));
+    let create_upgrade =
+        |_| Program { is_prefetching: false, ..simulation.generator.create_program(slow_steps.clone()) };
+    upgrades.splice(..0, (0..63).map(create_upgrade));
+    let tasks = [(); 4].map(|()| simulation.submit_call(A, vec![access.clone()]).1);
+    tasks.into_iter().try_for_each(|task| expect_commit_within(&mut simulation, task, 6 * TIMEOUT))?;
+    assert_eq!(sum_reports(&simulation, None, |report| report.overloaded_total), 0);
+    Ok(())
+}

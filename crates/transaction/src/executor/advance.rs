@@ -239,7 +239,7 @@ impl Executor {
                 context.host.placement.request_refresh();
                 self.suspend(context, transaction, Phase::Sleeping);
             }
-            Execution::UpgradesRequired(arguments) => self.commit_upgrades(context, transaction, &workspace, arguments),
+            Execution::UpgradesRequired(arguments) => self.require_upgrades(context, transaction, workspace, arguments),
             Execution::OverBudget => {
                 // Repeats of large calls would otherwise use the reserve up without writing anything.
                 if std::mem::take(&mut transaction.admission.is_on_log_reserve) {

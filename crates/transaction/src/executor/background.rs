@@ -227,10 +227,11 @@ impl Executor {
             candidate: context.services.candidate.clone(),
             cache,
         };
-        let (flow, is_repeated) = (transaction.get_flow(), transaction.job != JobState::NeverStarted);
+        let flow = transaction.get_flow();
+        let is_required = transaction.job != JobState::NeverStarted || transaction.is_required_upgrade();
         transaction.job = JobState::Running { is_waiting: false, is_stale: false };
         self.suspend(context, transaction, Phase::InBackground);
-        self.queue_job(context, flow, Box::new(job), is_repeated);
+        self.queue_job(context, flow, Box::new(job), is_required);
     }
 
     /// Refuses the owner of a job that has not started.

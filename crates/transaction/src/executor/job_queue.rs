@@ -45,16 +45,16 @@ impl JobQueue {
 }
 
 impl Executor {
-    /// `is_repeated` says that the transaction has had a job before, whose work a refusal would waste.
+    /// `is_required` says that a refusal would waste work: an earlier job of the transaction, or that of an upgrade's requester.
     pub(super) fn queue_job(
         &mut self,
         context: &mut Context,
         flow: FlowId,
         job: Box<BackgroundJob>,
-        is_repeated: bool,
+        is_required: bool,
     ) {
         let share = self.jobs.queued_bytes.create_share(job.get_byte_count());
-        if is_repeated {
+        if is_required {
             self.jobs.queued.push_required(flow, (job, share));
         } else if let Err(((job, _), overload)) = self.jobs.queued.offer(flow, (job, share)) {
             self.refuse_job(context, *job, overload);

@@ -95,6 +95,8 @@ pub(crate) struct Executor {
     /// The first waiting call with each id.
     originals: BTreeMap<(TimelineId, OutcomeId), TaskId>,
     repeat_bytes: ByteShare,
+    /// Counts the running upgrades beyond the first of each requester.
+    extra_upgrades: ByteShare,
     undecided_calls: undecided_calls::UndecidedCalls,
     attempts: BTreeMap<AttemptId, Attempt>,
     large_attempts: large_attempts::LargeAttempts,
@@ -120,6 +122,7 @@ impl Executor {
             turns: create_turn_queue(settings),
             jobs: JobQueue::new(),
             repeat_bytes: ByteShare::default(),
+            extra_upgrades: ByteShare::default(),
             undecided_calls: Default::default(),
             draining_handler: None,
             next_review_at: Duration::ZERO,

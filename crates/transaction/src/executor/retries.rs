@@ -92,6 +92,10 @@ impl Executor {
                     transaction.reservations.add_exact_rows(addresses);
                 }
                 Refusal::TooLarge => transaction.expect_call().stream_history.exclude_call(),
+                // The sequencer does not know which upgrades have failed, and would require them again.
+                Refusal::Uncovered(_) if !transaction.reads.cache.failed_upgrades.is_empty() => {
+                    transaction.expect_call().stream_history.exclude_call()
+                }
                 Refusal::Uncovered(rows) if transaction.can_join_stream() => {
                     return self.predict_again(context, transaction, footprints, timeline, rows);
                 }

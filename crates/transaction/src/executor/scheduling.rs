@@ -150,7 +150,7 @@ impl Executor {
         let can_start = |flow: FlowId, turn: &QueuedTurn| match turn {
             QueuedTurn::Resumed(_) => true,
             // An upgrade runs in the slot of the transaction that waits for it.
-            QueuedTurn::New(new) if !(has_room || matches!(new.get_origin(), Some(Origin::Upgrade { .. }))) => false,
+            QueuedTurn::New(new) if !(has_room || new.is_required_upgrade()) => false,
             QueuedTurn::New(new) => {
                 !is_paused(flow)
                     || (!services.settings.memory.is_exhausted()

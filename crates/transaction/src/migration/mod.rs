@@ -22,6 +22,11 @@ use crate::{
     scan::{Pacer, ScanJob, Scanner, Selection, StepBudget},
 };
 
+/// Returns the object of the upgrade with `arguments`, or `None` if they have the format of another engine, such as the simulator's.
+pub(crate) fn find_upgraded_object(arguments: &[u8]) -> Option<Reference> {
+    vatline_value::Value::decode(arguments).ok()?.as_array()?.first()?.as_reference()
+}
+
 /// How often the engine is asked whether it has loaded the code that a scan needs.
 const LOAD_POLL_INTERVAL: Duration = Duration::from_millis(10);
 

@@ -2,11 +2,15 @@
 
 use std::collections::BTreeMap;
 
+use bytes::Bytes;
 use rustc_hash::FxHashMap;
 use vatline_commit::stream::{Executed, ExecutedBranch, Slot, StreamId};
 use vatline_model::{ConsoleLine, Execution, KeySpace, TimelineId, Timestamp};
 
-use super::source::{PredictedRows, SubmissionSource};
+use super::{
+    source::{PredictedRows, SubmissionSource},
+    upgrades::UpgradeIds,
+};
 use crate::{
     Host,
     cells::Footprint,
@@ -16,6 +20,9 @@ use crate::{
     stream::{Amendment, MAX_STREAMED_BYTES, PreparedBranch, Submission, overlay::Overlay},
     wire::{Position, Refusal, Reply},
 };
+
+/// An execution on upgraded objects can reach further outdated ones. After this many rounds, the root upgrades those.
+const MAX_UPGRADE_ROUND_COUNT: usize = 4;
 
 /// What the sequencer remembers of its commits in other timelines.
 #[derive(Debug, Default)]
@@ -52,14 +59,48 @@ impl FormingBatch {
         (self.executed, Footprint { rows: self.predicted.footprints.into_iter().collect(), ..self.footprint })
     }
 
-    /// Adds `submission` to the batch. After an error the batch is unchanged.
+    /// Adds `submission` to the batch, after the upgrades that it requires. After an error the batch has gained only upgrades.
+    ///
+    /// An upgrade that fails or needs another timeline is left to the root, which finds it on the rows of [`Refusal::Uncovered`].
     pub fn execute(
+        &mut self,
+        leader: &mut Leader,
+        services: &mut Services,
+        host: &mut Host,
+        (remote, upgrade_ids): (&mut RemoteWrites, &mut UpgradeIds),
+        submission: &Submission,
+    ) -> Result<(), Obstacle> {
+        let mut round_count = 0;
+        loop {
+            let (mut upgrades, previous_count) = (Vec::new(), upgrade_ids.committed_count);
+            let result = self.execute_member(leader, services, host, remote, submission, Some(&mut upgrades));
+            for arguments in upgrades.into_iter().filter(|_| round_count < MAX_UPGRADE_ROUND_COUNT) {
+                let upgrade = upgrade_ids.create_submission(services, host.now, leader.timeline, submission, arguments);
+                let Some(upgrade) = upgrade else { continue };
+                match self.execute_member(leader, services, host, remote, &upgrade, None) {
+                    Ok(()) => upgrade_ids.committed_count += 1,
+                    Err(Obstacle::Refusal(_)) => break,
+                    Err(lock @ Obstacle::Lock(_)) => return Err(lock),
+                }
+            }
+            if upgrade_ids.committed_count == previous_count {
+                return result;
+            }
+            round_count += 1;
+        }
+    }
+
+    /// Adds `submission` to the batch. After an error the batch is unchanged.
+    ///
+    /// `upgrades` gets those that the execution requires. It is `None` if `submission` is itself the sequencer's upgrade.
+    fn execute_member(
         &mut self,
         leader: &mut Leader,
         services: &mut Services,
         host: &mut Host,
         remote: &mut RemoteWrites,
         submission: &Submission,
+        upgrades: Option<&mut Vec<Bytes>>,
     ) -> Result<(), Obstacle> {
         let &Submission { attempt, ref invocation, ref claim, ref branches, .. } = submission;
         if !host.has_required_deploy()
@@ -78,10 +119,18 @@ impl FormingBatch {
         let verdict = match execution {
             Execution::Returned(result) => Ok(result),
             Execution::Failed(_) if workspace.has_lost_reads => return Err(Refusal::TooLarge.into()),
+            // No executor would pass the failure to the requester of the upgrade.
+            Execution::Failed(_) if upgrades.is_none() => return Err(Refusal::TooLarge.into()),
             Execution::Failed(failure) => Err(failure),
-            Execution::Incomplete => return Err(Refusal::Uncovered(inputs).into()),
-            // The call then commits alone: only its executor can run its upgrades, and knows which have failed.
-            Execution::OverBudget | Execution::UpgradesRequired(_) => return Err(Refusal::TooLarge.into()),
+            Execution::Incomplete => {
+                upgrades.into_iter().for_each(|upgrades| upgrades.append(&mut workspace.needs.upgrades));
+                return Err(Refusal::Uncovered(inputs).into());
+            }
+            Execution::UpgradesRequired(mut arguments) => {
+                upgrades.into_iter().for_each(|upgrades| upgrades.append(&mut arguments));
+                return Err(Refusal::Uncovered(inputs).into());
+            }
+            Execution::OverBudget => return Err(Refusal::TooLarge.into()),
             _ => {
                 host.placement.request_refresh();
                 return Err(Refusal::Unready.into());

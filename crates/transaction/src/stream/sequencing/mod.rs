@@ -4,6 +4,7 @@ mod batch;
 mod mirrors;
 mod source;
 mod timeline;
+mod upgrades;
 
 use std::collections::{BTreeMap, VecDeque};
 

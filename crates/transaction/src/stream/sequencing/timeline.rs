@@ -14,6 +14,7 @@ use vatline_model::{ConsoleLine, Key, KeySpace, Row, TimelineId, Timestamp, Urge
 use super::{
     batch::{FormingBatch, RemoteWrites},
     mirrors::MirrorSearch,
+    upgrades::UpgradeIds,
 };
 use crate::{
     Host,
@@ -71,6 +72,7 @@ fn probe_recipients(services: &mut Services, host: &mut Host, effects: &[Sequenc
 #[derive(Debug, Default)]
 struct OpenStream {
     remote: RemoteWrites,
+    upgrade_ids: UpgradeIds,
     pending_count: usize,
     retained_bytes: usize,
     /// The number of batches that the mirror should have at the next timer.
@@ -207,7 +209,13 @@ impl SequencingTimeline {
                 self.sequencer
                     .handle_message(SequencerMessage::Applied { stream: stream.id, participant, slot }, &mut effects);
             }
-            match batch.execute(leader, services, host, &mut self.open.remote, &submission) {
+            match batch.execute(
+                leader,
+                services,
+                host,
+                (&mut self.open.remote, &mut self.open.upgrade_ids),
+                &submission,
+            ) {
                 Ok(()) => {}
                 Err(Obstacle::Refusal(refusal)) => {
                     services
