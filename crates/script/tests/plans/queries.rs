@@ -73,7 +73,7 @@ fn no_offered_list_allows_a_query_that_a_subclass_refuses() {
     let class = bundle.classes.iter_mut().find(|class| class.name == "CardLock").unwrap();
     let method = class.methods.iter_mut().find(|method| method.name == "verifyPin").unwrap();
     method.query_refusal = Some(QueryRefusal::WritesToThis);
-    let active = Deploy::from_application(load_application(bundle.encode().into()), 1);
+    let active = Deploy::from_application(load_application(bundle.encode()), 1);
 
     let refusal = active.plan_source(source, &[]).err().expect("the deploy withdraws queries");
     assert!(refusal.contains("Lock.verifyPin is omitted, because CardLock would inherit it"), "{refusal}");
