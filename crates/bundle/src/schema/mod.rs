@@ -102,6 +102,9 @@ pub struct FieldShape {
     /// Whether a class of a `vatline:` module declares it. Those store nothing that they do not declare.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_built_in: bool,
+    /// For a collection of a built-in class with several calls of `create`, its content under the type arguments of each.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub instantiations: Vec<Content>,
 }
 
 /// Where a field's first value comes from.
@@ -227,6 +230,12 @@ impl FieldShape {
     /// Returns [`Self::list_contents`] in TypeScript syntax.
     pub fn describe_type(&self) -> String {
         Vec::from_iter(self.list_contents().iter().map(Content::to_string)).join(" | ")
+    }
+
+    /// Returns whether code relies on the type of its entries. A built-in class only passes a caller's values on, and no
+    /// application can convert them. So only a dry run checks those, and one of an earlier type cannot stop the object.
+    pub fn has_interpreted_entries(&self) -> bool {
+        !self.is_built_in
     }
 
     pub fn has_collection(&self) -> bool {
