@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Runs all Rust and TypeScript tests. It needs Rust, a C compiler, Node.js and xz, and installs everything else.
+# Runs all Rust and TypeScript tests. It needs Rust, a C compiler, Node.js, curl and xz, and installs everything else.
 set -euo pipefail
 cd "$(dirname "$0")/.."
 

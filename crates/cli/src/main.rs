@@ -7,6 +7,8 @@ mod commands;
 mod heap;
 mod json_tree;
 mod local_cluster;
+#[cfg(test)]
+mod manual_tests;
 mod options;
 mod output;
 mod progress;

@@ -58,3 +58,12 @@ pub use watch::Watch;
 /// For a node's HTTP API.
 #[doc(hidden)]
 pub use watch::{BytePool, ResultBudget, WatchOptions};
+
+/// The Rust examples of the manual are doc tests.
+#[cfg(doctest)]
+mod manual {
+    #[doc = include_str!("../../../docs/record.md")]
+    mod record {}
+    #[doc = include_str!("../../../docs/rust-client.md")]
+    mod rust_client {}
+}
