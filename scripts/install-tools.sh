@@ -3,8 +3,8 @@
 set -euo pipefail
 cd "$(dirname "$0")/.."
 
-for tool in cargo cc node npm xz; do
-  command -v "$tool" >/dev/null || { echo "error: $tool is not installed; the tests need Rust, a C compiler, Node.js and xz" >&2; exit 1; }
+for tool in cargo cc curl node npm xz; do
+  command -v "$tool" >/dev/null || { echo "error: $tool is not installed; the tests need Rust, a C compiler, Node.js, curl and xz" >&2; exit 1; }
 done
 # This fails without cargo-nextest, or with an older one than .config/nextest.toml requires.
 if ! cargo nextest show-config version >/dev/null 2>&1; then
