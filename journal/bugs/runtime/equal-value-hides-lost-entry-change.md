@@ -14,6 +14,7 @@ The source of a new value was inferred from values, which show no provenance.
 
 Each copy has a lineage, which a spread, a rest pattern and `Object.assign` pass on (`patches/lineage.patch`). An earlier copy is the source only if the value has its lineage and all its changes.
 A value with the lineage of an earlier copy must have all changes of the last one. Reading a property costs nothing more.
+[A later fix](spread-has-wrong-source.md) adds arrays and several sources.
 
 ## Tests
 

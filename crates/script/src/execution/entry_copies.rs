@@ -5,8 +5,8 @@
 //!
 //! Each `set` has one **source** among the copies since the previous `set`, and the others must be unchanged. The source is
 //! the value itself if that is a copy. Otherwise it is the only changed copy, if the value is a spread of it with all its
-//! changes, or else the last copy. A spread of an earlier copy must have all changes of the last one. The source of a new value
-//! is no longer checked, because the application can convert or consume it.
+//! changes, or else the last copy. An object that spreads an earlier read of the entry, and not the last copy, must have all
+//! changes of that one. The source of a new value is no longer checked, because the application can convert or consume it.
 
 use std::{
     cell::RefCell,
@@ -22,7 +22,7 @@ use vatline_value::split_annotation;
 use super::{Runner, counters::Attachment, entry_changes::has_all_changes, objects::Instance};
 use crate::{
     layout::{self, CollectionId, Descriptor},
-    quickjs::{JsResult, Thrown, Value},
+    quickjs::{JsResult, Kind, LineageId, Thrown, Value},
 };
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -34,7 +34,9 @@ pub enum CopyOrigin {
 struct EntryCopy {
     collection: Rc<Attachment>,
     value: Value,
-    origin: CopyOrigin,
+    lineage_id: LineageId,
+    /// The entry from which it was read, if any.
+    read_key: Option<Key>,
     baseline: RefCell<Baseline>,
 }
 
@@ -102,12 +104,13 @@ impl Runner<'_> {
         let mut copies = self.entry_copies.borrow_mut();
         let EntryCopies { entries, by_identity, replaced_identities } = &mut **copies.get_or_insert_default();
         replaced_identities.remove(&value.get_identity());
-        self.context.ensure_lineage(value);
         let known_copy =
             by_identity.entry((collection.descriptor.get_collection_id(), value.get_identity())).or_default();
         let copy = known_copy.upgrade().unwrap_or_else(|| {
             let (collection, value) = (collection.clone(), value.clone());
-            Rc::new(EntryCopy { collection, value, origin, baseline: RefCell::default() })
+            let lineage_id = self.context.assign_lineage_id(&value);
+            let read_key = (origin == CopyOrigin::Read).then(|| key.clone());
+            Rc::new(EntryCopy { collection, value, lineage_id, read_key, baseline: RefCell::default() })
         });
         *known_copy = Rc::downgrade(&copy);
         let entry = entries.entry(key.clone()).or_default();
@@ -169,7 +172,7 @@ impl Runner<'_> {
                 entry.writes.truncate(write_count);
             }
         });
-        let is_read = |copy: &Rc<EntryCopy>| copy.origin == CopyOrigin::Read;
+        let is_read = |copy: &Rc<EntryCopy>| copy.read_key.is_some();
         let (same, mut others): (Copies, Copies) = entry.current.drain(..).partition(|copy| copy.value.is_same(value));
         let is_new = same.is_empty();
         entry.writes.push((!same.iter().any(is_read)).then(|| stored.clone()));
@@ -186,8 +189,14 @@ impl Runner<'_> {
             }
         }
         let mut last = if is_new { others.pop() } else { None };
-        let is_origin = |copy: &Rc<EntryCopy>| value.shares_lineage(&copy.value);
-        if let Some(last) = last.as_ref().filter(|last| !is_origin(last) && others.iter().any(is_origin))
+        // A value that was only passed to `set` can be a template. An array can append what it has taken from the last copy.
+        let is_spread_read = |copy: &Rc<EntryCopy>| {
+            value.is_spread_of(copy.lineage_id) == Some(true) && copy.read_key.as_ref() == Some(key)
+        };
+        if let Some(last) = &last
+            && others.iter().any(is_spread_read)
+            && !matches!(value.get_kind(), Kind::Array)
+            && value.is_spread_of(last.lineage_id) == Some(false)
             && !last.is_stored(&self.encode_copy(last)?, stored)
         {
             return Err(self.fail_on_lost_change(key, last));
@@ -197,7 +206,7 @@ impl Runner<'_> {
             let replaced = if !copy.is_changed(&cell) {
                 copy
             } else if let Some(last) = last.take()
-                && is_origin(&copy)
+                && value.is_spread_of(copy.lineage_id) != Some(false)
                 && !last.is_changed(&self.encode_copy(&last)?)
                 && copy.is_stored(&cell, stored)
             {

@@ -30,6 +30,7 @@ pub use budget::{Budget, Resource};
 pub use callbacks::Host;
 pub use context::{Context, Snapshot};
 pub use cpu_clock::read_other_thread_cpu_time;
+pub use lineage::LineageId;
 pub use race_hooks::StrandEvent;
 pub use value::{Atom, Kind, OwnedAtom, Settlement, Value};
 

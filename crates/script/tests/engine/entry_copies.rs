@@ -71,6 +71,8 @@ fn a_change_of_the_last_copy_is_lost_to_a_value_from_an_earlier_one() {
         "last.count++; map.set(1, { ...copy });",
         "last.count += 3; map.set(1, { ...copy, count: copy.count - 3 }); map.set(1, last);",
         "last.tags.push(1); map.set(1, Object.assign({}, { ...copy }, { rank: 1 }));",
+        "map.set(2, { rank: 1 }); last.count++; map.set(1, { ...copy, ...await map.get(2) });",
+        "last.count++; map.set(1, { ...Object.freeze(copy) });",
     ] {
         let result = run_body(&format!("const last = await map.get(1); {body}"));
         expect_failure(result, ErrorCode::InvalidValue, "Root.map[1]: a copy of this entry was changed");
@@ -118,6 +120,41 @@ fn a_change_that_a_later_value_derives_from_commits() {
     }
 }
 
+#[test]
+fn a_spread_of_a_template_is_no_spread_of_an_earlier_copy() {
+    for first_write in ["", "map.set(1, template);", "map.set(1, { ...template });"] {
+        for spreads in ["...template", "...last, ...template", "...template, ...last"] {
+            run_body(&format!(
+                "map.set(2, {{ tags: [] }}); const template = await map.get(2); {first_write}
+                 for (const tag of [1, 2, 3]) {{
+                   const last = await map.get(1); last.tags.push(tag);
+                   map.set(1, {{ {spreads}, tags: last.tags.toReversed().slice(0, 1) }});
+                 }}"
+            ))
+            .unwrap();
+        }
+    }
+}
+
+#[test]
+fn a_changed_earlier_copy_is_the_source_of_each_kind_of_spread() {
+    for (initial, change, value) in [
+        ("[1]", "first.push(2)", "[...first, 3]"),
+        ("[1]", "first.push(2)", "[...[...first], ...[3]]"),
+        ("[1]", "first.push(2)", "[...first, ...await map.get(3)]"),
+        ("{ count: 0 }", "first.count++", "{ ...first, ...copy.sale, ...await map.get(3) }"),
+        ("{ count: 0 }", "first.count++", "{ ...Object.freeze(first) }"),
+        ("{ count: 0 }", "first.count++", "Object.assign({}, ...await readCopies(), first, ...await readCopies())"),
+    ] {
+        run_body(&format!(
+            "const readCopies = () => Promise.all(Array.from({{ length: 9 }}, () => map.get(3)));
+             map.set(2, {initial}); map.set(3, Array.isArray({initial}) ? [4] : {{ rank: 1 }});
+             const first = await map.get(2); {change}; await map.get(2); map.set(2, {value});"
+        ))
+        .unwrap();
+    }
+}
+
 /// Each pair has a forgotten `set`, and a correct program with the same stored values and the same changes of copies.
 #[test]
 fn known_issue_a_change_that_its_value_does_not_reveal_commits() {
@@ -126,6 +163,10 @@ fn known_issue_a_change_that_its_value_does_not_reveal_commits() {
         (
             "await this.increment(); copy.count += 2; await this.increment();",
             "await this.increment(); copy.count += 2; map.set(1, { ...await map.get(1), count: copy.count });",
+        ),
+        (
+            "map.set(2, [1, 2]); const first = await map.get(2); (await map.get(2)).pop(); map.set(2, [...first, 2]);",
+            "map.set(2, [1, 2]); const first = await map.get(2); map.set(2, [...first, (await map.get(2)).pop()]);",
         ),
     ] {
         run_body(correct_body).unwrap();
