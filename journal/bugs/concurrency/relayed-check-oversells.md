@@ -46,3 +46,5 @@ Each `new Promise` and each first `await` of a package calls the host once more.
 - A package can still hide a check that is a bare call through a reference, or a sale that is a synchronous callback, because neither is a strand. Recording them would need a log in calls without any strand.
 - The job that a queue starts after another one belongs to the strand of that one. With p-queue, whose `add` is async, that hides races and aborts correct programs. With a synchronous `add`, only calls from separate async functions aborted wrongly.
 - `pMap([1, 2], check).then(sell)` aborts without any other job, because p-map starts the checks after the callback was registered.
+
+The fix caused [two regressions](relay-rule-misses-and-invents-races.md).

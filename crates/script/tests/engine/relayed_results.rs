@@ -33,6 +33,9 @@ const RELAYS: &[&str] = &[
     "((promise) => limit(() => sellIf(promise)))(check())",
     "limit(sellIf, limit(check))",
     "sellIf(mutex(check))",
+    "Array.fromAsync(pMapIterable([check().catch(() => false)], async (isOk) => { if (isOk) await sell(); }))",
+    "Array.fromAsync(pMapIterable([Promise.race([check()])], async (isOk) => { if (isOk) await sell(); }))",
+    "(async (promise) => { await pMap([promise], async (isOk) => { if (isOk) await sell(); }); })(check().finally(() => {}))",
 ];
 /// The ways to run `order()` after the earlier orders of `key`. Each order is one complete update.
 const LOCKS: &[&str] = &[
@@ -55,12 +58,13 @@ const LOCKS: &[&str] = &[
 /// Returns a root whose method `run(index, jobs)` runs `forms[index]` for each job under `Promise.all`.
 fn deploy_forms(forms: &[&str]) -> Harness {
     deploy_with_packages(&format!(
-        "import {{ Persistent, getRef }} from 'vatline'; import pLimit from 'p-limit'; import pMap from 'p-map';
+        "import {{ Persistent, getRef }} from 'vatline'; import pLimit from 'p-limit';
+         import pMap, {{ pMapIterable }} from 'p-map';
          const defer = (start) => {{ const {{ promise, resolve }} = Promise.withResolvers(); start(resolve); return promise; }};
          export default class Root extends Persistent {{
-           stock = 0; touch() {{}} has(count) {{ return this.stock >= count; }}
+           stock = 0; soldCount = 0; touch() {{}} has(count) {{ return this.stock >= count; }}
            async run(index, jobs) {{
-             this.stock = 3;
+             this.stock = 3; this.soldCount -= this.soldCount;
              const limit = pLimit(9), mutex = pLimit(1), locks = [];
              const pause = async (count) => {{ while (count-- > 0) await getRef(this).touch(); }};
              const acquire = (key) => new Promise((resolve) => locks[key] ? locks[key].push(resolve) : (locks[key] = [], resolve(0)));
@@ -71,6 +75,8 @@ fn deploy_forms(forms: &[&str]) -> Harness {
                const sellIf = async (promise) => {{ if (await promise) await sell(); }};
                const update = () => this.stock >= count ? (this.stock -= count, count) : 0;
                const order = async () => {{ await pause(firstPause + secondPause); return update(); }};
+               const addSales = async (promise) => {{ for (const count of [await promise].flat()) this.soldCount += count; }};
+               const orderAfter = async (length) => {{ await pause(length); return update(); }};
                return [{}][index]();
              }}));
              return this.stock;
@@ -127,6 +133,18 @@ fn known_issue_a_check_or_a_sale_that_is_no_async_call_oversells_through_a_packa
     }
 }
 
+#[test]
+fn known_issue_a_check_oversells_through_p_limit_into_p_map_or_through_a_synchronous_mapper() {
+    let forms = [
+        "pMap([limit(check)], async (isOk) => { if (isOk) await sell(); })",
+        "sellIf(pMap([check()], (isOk) => isOk).then((answers) => answers.every(Boolean)))",
+    ];
+    let mut harness = deploy_forms(&forms);
+    for index in 0..forms.len() {
+        expect_json(run_jobs(&mut harness, index, &[[0, 2, 1, 1], [1, 2, 1, 1]]), "-1");
+    }
+}
+
 /// The third job waits for the first, which only reads and then passes it a value. The second changes the stock in between.
 #[test]
 fn known_issue_a_result_that_is_passed_to_an_unknown_waiter_equals_the_release_of_a_lock() {
@@ -145,10 +163,32 @@ fn known_issue_a_result_that_is_passed_to_an_unknown_waiter_equals_the_release_o
     expect_json(run_jobs(&mut harness, 1, &jobs), "-1");
 }
 
+/// The first order is refused, and the second one is a complete update with the accesses of a sale.
+#[test]
+fn known_issue_a_fallback_after_a_refused_order_aborts() {
+    let mut harness =
+        deploy_forms(&["pMap([orderAfter(firstPause)], async (soldCount) => soldCount || (count = 1, await order()))"]);
+    expect_failure(run_jobs(&mut harness, 0, &[[0, 4, 0, 3], [0, 1, 1, 0]]), ErrorCode::UnawaitedCall, "race on");
+}
+
 #[test]
 fn complete_updates_behind_a_lock_or_a_shared_lookup_never_abort() {
-    let (mut harness, mut errors) = (deploy_forms(LOCKS), Vec::new());
-    for (index, form) in LOCKS.iter().enumerate() {
+    expect_commits(LOCKS);
+}
+
+#[test]
+fn a_total_of_complete_updates_never_aborts() {
+    expect_commits(&[
+        "addSales(pMap([firstPause, secondPause], orderAfter))",
+        "addSales(Promise.all([firstPause, secondPause].map(orderAfter)))",
+        "addSales(order().then(async (soldCount) => (await pause(key * 3), soldCount)))",
+        "mutex(addSales, (locks[key] ??= pLimit(1))(order))",
+    ]);
+}
+
+fn expect_commits(forms: &[&str]) {
+    let (mut harness, mut errors) = (deploy_forms(forms), Vec::new());
+    for (index, form) in forms.iter().enumerate() {
         errors.extend(generate_cases().iter().find_map(|jobs| match run_jobs(&mut harness, index, jobs) {
             Ok(stock) if stock.to_json().as_f64().unwrap() >= 0.0 => None,
             result => Some(format!("form={form}, jobs={jobs:?}, result={result:?}")),

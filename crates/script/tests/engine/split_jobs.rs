@@ -63,6 +63,21 @@ fn check_and_sale_in_separate_calls_are_one_job() {
 }
 
 #[test]
+fn a_job_races_although_its_check_and_its_change_use_different_fields() {
+    for other_job in [
+        "(async () => { await this.pause(1); this.stock = 0; return this.total; })()",
+        "(async () => { await this.pause(1); this.stock = 0; this.total = 0; })()",
+        "(async (check) => { if (await check) this.stock = 0; })((async () => this.total === 0)())",
+    ] {
+        let body = format!(
+            "const add = async (check) => {{ if (await check) {{ await this.pause(2); this.total++; }} }};
+             await Promise.all([add(this.canBuy()), {other_job}]);"
+        );
+        expect_failure(run_body(&body), ErrorCode::UnawaitedCall, "race on Root.");
+    }
+}
+
+#[test]
 fn functions_that_wait_for_each_other_without_a_race_commit() {
     for (body, expected) in [
         // One queue for each key.

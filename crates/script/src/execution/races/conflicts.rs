@@ -115,8 +115,16 @@ pub fn find_race(
     graph.link_ordered_branches();
     graph.find_cycle().or_else(|| {
         (!reordering_strands.is_empty() && is_within_limits(0)).then_some(())?;
-        let jobs = Some(find_jobs(strands, dependencies, &facts)).filter(|jobs| !jobs.is_empty())?;
         let mut graph = Graph::new(is_within_limits);
+        let jobs = find_jobs(strands, dependencies, &facts, |sources| {
+            find_exposed_branches(strands, sources, |visit_group| {
+                iter_histories().try_for_each(|(_, history)| {
+                    graph.reserve_memory(history.0.len())?;
+                    group_branches(strands, history).iter().for_each(|branches| visit_group(branches));
+                    Some(())
+                })
+            })
+        })?;
         for (location, history) in iter_histories() {
             graph.reserve_memory(history.0.len())?;
             for branches in group_branches(strands, history) {
@@ -141,7 +149,7 @@ fn add_facts(facts: &mut BranchFacts, history: &History, groups: &[Vec<Branch>])
         branches.iter().for_each(|branch| all.merge(branch.summary));
         for Branch { start, summary, .. } in branches {
             let has_later_conflict = summary.has_edge_to(all);
-            if summary.iter().any(|(access, _)| access != Access::Read) {
+            if summary.has_change() {
                 facts.changing_branches.extend((has_later_conflict || all.has_edge_to(*summary)).then_some(start.time));
             } else if has_later_conflict && let Some([first_read, _]) = summary.0[Access::Read as usize] {
                 let rank = changes.partition_point(|&(_, index)| index < first_read);
@@ -158,6 +166,31 @@ fn add_facts(facts: &mut BranchFacts, history: &History, groups: &[Vec<Branch>])
     facts.invalidating_strands.extend(changes[first_invalidation..].iter().map(|((position, _), _)| position.strand));
 }
 
+/// Returns the branches that invalidate one of `sources`, or change a location after a conflicting access by such a sibling.
+///
+/// `visit_groups` visits the result of [`group_branches`] for each location, and returns `None` beyond a limit.
+fn find_exposed_branches(
+    strands: &Strands,
+    sources: &FxHashSet<u32>,
+    visit_groups: impl Fn(&mut dyn FnMut(&[Branch])) -> Option<()>,
+) -> Option<FxHashSet<u32>> {
+    let find_later_changes = |is_earlier: &dyn Fn(&Branch) -> bool| {
+        let mut start_times = FxHashSet::default();
+        visit_groups(&mut |branches| {
+            let mut earlier = Summary::default();
+            branches.iter().filter(|branch| is_earlier(branch)).for_each(|branch| earlier.merge(branch.summary));
+            let later =
+                branches.iter().filter(|branch| branch.summary.has_change() && earlier.has_edge_to(branch.summary));
+            start_times.extend(later.filter(|branch| strands.is_start(branch.start)).map(|branch| branch.start.time));
+        })?;
+        Some(start_times)
+    };
+    let mut invalidating =
+        find_later_changes(&|branch| sources.contains(&branch.start.time) && !branch.summary.has_change())?;
+    invalidating.extend(find_later_changes(&|branch| invalidating.contains(&branch.start.time))?);
+    Some(invalidating)
+}
+
 /// For each kind of access, the indexes of the first and the last within a subset of a [`History`].
 #[derive(Clone, Copy, Default)]
 struct Summary([Option<[u32; 2]>; Access::ALL.len()]);
@@ -165,6 +198,10 @@ struct Summary([Option<[u32; 2]>; Access::ALL.len()]);
 impl Summary {
     fn iter(self) -> impl Iterator<Item = (Access, [u32; 2])> {
         Access::ALL.into_iter().filter_map(move |access| Some((access, self.0[access as usize]?)))
+    }
+
+    fn has_change(self) -> bool {
+        self.iter().any(|(access, _)| access != Access::Read)
     }
 
     fn insert(&mut self, access: Access, [first, last]: [u32; 2]) {

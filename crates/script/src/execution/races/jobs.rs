@@ -7,7 +7,8 @@
 //!
 //! A **summary** follows an invalidating change by design: it waits for one, or is started after it. It continues nothing.
 //! A package's delay of its start counts only if the change was also called between the source and the summary.
-//! Nor does a strand that leads to no change of a location with conflicts.
+//! Nor does a strand that leads to no **exposed** change: one that invalidates a source, or follows a conflicting access by a
+//! sibling that does. So a total of the results of complete updates joins none of them.
 
 use rustc_hash::{FxHashMap, FxHashSet};
 
@@ -60,6 +61,40 @@ fn add_receivers(receivers_by_source: &mut FxHashMap<u32, Receivers>, source: u3
     }
 }
 
+/// The strands that use the result of a relay.
+#[derive(Clone, Copy)]
+struct RelayReceivers {
+    /// The innermost strand that contains all of them.
+    common_strand: u32,
+    /// Whether that is one of them, like a package's function that passes its input to the strands which it starts.
+    is_common_receiver: bool,
+    has_descendants: bool,
+}
+
+impl RelayReceivers {
+    fn from_strand(strand: u32) -> Self {
+        Self { common_strand: strand, is_common_receiver: true, has_descendants: false }
+    }
+
+    fn merge(&mut self, strands: &Strands, other: Self) {
+        let parts = [*self, other];
+        let [common, _] = strands.find_branches(parts.map(|part| Position { strand: part.common_strand, time: 0 }));
+        let is_common = |part: &Self| part.common_strand == common.strand;
+        *self = Self {
+            common_strand: common.strand,
+            is_common_receiver: parts.iter().any(|part| is_common(part) && part.is_common_receiver),
+            has_descendants: parts.iter().any(|part| !is_common(part) || part.has_descendants),
+        };
+    }
+
+    /// Returns them as seen from the strand `source`.
+    fn resolve(self, strands: &Strands, source: u32) -> Receivers {
+        let is_one_branch = !self.has_descendants
+            || (self.is_common_receiver && find_siblings(strands, [source, self.common_strand]).is_some());
+        if is_one_branch { Receivers::One(self.common_strand) } else { Receivers::Several }
+    }
+}
+
 /// Returns the sibling branches that contain the strands `ids`, unless one strand contains the other.
 fn find_siblings(strands: &Strands, ids: [u32; 2]) -> Option<[u32; 2]> {
     let ends = ids.map(|strand| Position { strand, time: u32::MAX });
@@ -87,15 +122,21 @@ fn list_sole_receivers(strands: &Strands, dependencies: &[Dependency], facts: &B
         |dependency: &&Dependency| dependency.uses_result && stale_sources.contains(&dependency.source);
     // A receiver passes its own result on later, so its receivers are known by then.
     for &Dependency { source, receiver, .. } in dependencies.iter().rev().filter(passes_stale_value) {
-        let receivers =
-            if is_relay(receiver) { by_relay.get(&receiver).copied() } else { Some(Receivers::One(receiver)) };
-        match receivers {
-            None => {}
-            Some(receivers) if is_relay(source) => add_receivers(&mut by_relay, source, receivers),
-            Some(Receivers::Several) => {
+        let receivers = if is_relay(receiver) {
+            by_relay.get(&receiver).copied()
+        } else {
+            Some(RelayReceivers::from_strand(receiver))
+        };
+        let Some(receivers) = receivers else { continue };
+        if is_relay(source) {
+            by_relay.entry(source).or_insert(receivers).merge(strands, receivers);
+            continue;
+        }
+        match receivers.resolve(strands, source) {
+            Receivers::Several => {
                 by_branch.extend(strands.get_start(source).map(|start| (start.time, Receivers::Several)));
             }
-            Some(Receivers::One(receiver)) => {
+            Receivers::One(receiver) => {
                 let Some(pair @ [source, receiver]) = find_siblings(strands, [source, receiver]) else { continue };
                 if facts.changing_branches.contains(&receiver) || by_branch.contains_key(&receiver) {
                     add_receivers(&mut by_branch, source, Receivers::One(receiver));
@@ -136,7 +177,15 @@ fn starts_after(strands: &Strands, [source, receiver]: [u32; 2], invalidation: P
     call_time >= invalidation.time || ranks.is_sorted()
 }
 
-pub fn find_jobs(strands: &Strands, dependencies: &[Dependency], facts: &BranchFacts) -> Jobs {
+/// Returns `None` if there is no job.
+///
+/// `find_exposed_branches` gets the sources, and returns the branches with an exposed change, or `None` beyond a limit.
+pub fn find_jobs(
+    strands: &Strands,
+    dependencies: &[Dependency],
+    facts: &BranchFacts,
+    find_exposed_branches: impl FnOnce(&FxHashSet<u32>) -> Option<FxHashSet<u32>>,
+) -> Option<Jobs> {
     let summaries = find_summaries(strands, dependencies, facts);
     let mut pairs = list_sole_receivers(strands, dependencies, facts);
     let mut invalidations = facts.invalidations.clone();
@@ -148,11 +197,15 @@ pub fn find_jobs(strands: &Strands, dependencies: &[Dependency], facts: &BranchF
         }
         is_continuation
     });
+    (!pairs.is_empty()).then_some(())?;
+    let exposed_branches = find_exposed_branches(&pairs.iter().map(|&[source, _]| source).collect())?;
     let mut jobs = Jobs::default();
     for &[source, receiver] in pairs.iter().rev() {
-        jobs.insert(source, *jobs.get(&receiver).unwrap_or(&receiver));
+        if let Some(&last_branch) = jobs.get(&receiver).or(exposed_branches.get(&receiver)) {
+            jobs.insert(source, last_branch);
+        }
     }
-    jobs
+    Some(jobs).filter(|jobs| !jobs.is_empty())
 }
 
 pub fn record_invalidation(invalidations: &mut FxHashMap<u32, Position>, branch: u32, position: Position) {
