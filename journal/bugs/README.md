@@ -141,6 +141,7 @@
 - [The race detector let a right be sold twice](concurrency/race-detector-misses.md)
 - [A read next to the end of a concurrent function was not checked](concurrency/read-next-to-join.md)
 - [The race check missed a read through a prototype](concurrency/read-through-prototype.md)
+- [The rule for relayed checks missed a race, and aborted a total of complete updates](concurrency/relay-rule-misses-and-invents-races.md)
 - [A job oversold if a package or a call of `resolve` passed on its check](concurrency/relayed-check-oversells.md)
 - [Reordered updates committed wrong amounts](concurrency/reordered-updates.md)
 - [Concurrent functions committed the order of their execution](concurrency/reordered-writes.md)
@@ -298,6 +299,7 @@
 - [An idle object of 0.1.0 or 0.2.0 got a later initializer without a confirmation](deploys/upgrade-guesses-initializer.md)
 - [An upgrade ignored an argument of `super`](deploys/upgrade-ignores-super-argument.md)
 - [The upgrade of an object of 0.1.0 restored a deleted field](deploys/upgrade-restores-deleted-field.md)
+- [After a deploy, the upgrades of calls stopped streams and refused their own requesters](deploys/upgrades-starve-their-requesters.md)
 - [An accepted deploy turned the queued visits of a job into dead letters](deploys/visit-checked-against-wrong-deploy.md)
 - [A background thread kept the code of an abandoned deploy](deploys/worker-keeps-abandoned-code.md)
 
@@ -402,6 +404,7 @@
 - [Inboxes and queued handlers held the memory that they waited for](memory/queues-exhaust-memory.md)
 - [The search for a race was outside the limits of a call](memory/race-search-exceeds-limits.md)
 - [Requests without a token took a node far beyond its memory budget](memory/requests-exceed-memory-budget.md)
+- [While the archive's spool was full, each restart admitted more log](memory/restarts-with-full-spool.md)
 - [A change of the shard count filled the memory budget of a cluster with many idle vats](memory/shard-count-change-exhausts-memory.md)
 - [The memory of other work turned a large message into a dead letter](memory/shortage-fails-handler.md)
 - [Connections that sent nothing escaped the memory budget](memory/silent-connections.md)
@@ -523,6 +526,7 @@
 - [The serials of a diverged replica removed or excluded healthy replicas](replication/diverged-replica-removes-healthy-one.md)
 - [Replicas that disagreed on a committed entry kept serving](replication/diverged-replicas-serve.md)
 - [A clock that ran fast fired timers early while a third node was down](replication/drifting-clock-fires-timers-early.md)
+- [A replica of an abandoned history, with no known conflict, made a new voter delete itself](replication/foreign-removal-deletes-new-voter.md)
 - [Three bugs of idle vats](replication/idle-vats.md)
 - [A replica of an abandoned history won elections at the upgrade, and overwrote acknowledged calls](replication/later-member-overwrites-commits.md)
 - [Calls timed out while a majority needed a snapshot](replication/majority-needs-snapshot.md)
@@ -570,6 +574,7 @@
 - [The members of a replaced or destroyed index could not change, leave or be destroyed](runtime/revoked-or-destroyed-index-freezes-members.md)
 - [A scan could not continue after a key of the maximal size](runtime/scan-refuses-bound-after-long-key.md)
 - [A changed copy of an entry and a non-enumerable property were dropped without an error](runtime/silently-dropped-writes.md)
+- [A spread of a template, of an array or of two entries had the wrong source](runtime/spread-has-wrong-source.md)
 - [State outlasted a transaction or a failed `tryCall`](runtime/state-outlasts-call.md)
 - [Precise types became `any`](runtime/types-become-any.md)
 - [A failed `tryCall` kept a write that it had frozen](runtime/undo-of-frozen-value.md)
@@ -643,11 +648,13 @@
 - [The availability check blamed an outage for a refusal after it](testing/checker-refusal-after-outage.md)
 - [The fault tests stalled their own proxies](testing/fault-proxies-stall.md)
 - [A late timer failed the fault tests' check of the record](testing/late-timer-fails-record-check.md)
+- [No fault test had idle vats](testing/no-fault-test-with-idle-vats.md)
 - [One seed decided marginal figures of the simulator](testing/one-seed-decides-marginal-figures.md)
 - [The loads' partitions dropped no packet between nodes](testing/partitions-dropped-no-packets.md)
 - [Two tests of the record timed out on a saturated machine](testing/record-tests-time-out.md)
 - [Bugs that the simulator found](testing/simulator-bugs.md)
 - [The simulator guessed no rows, left drains unfinished, and failed some correct runs](testing/simulator-gaps.md)
+- [CI checked few examples of the manual](testing/unchecked-manual-examples.md)
 
 ## tools
 

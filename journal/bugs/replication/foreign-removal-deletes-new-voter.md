@@ -6,7 +6,7 @@
 
 **Cause.** All six timelines that were examined had the same state. Their log on node 4 merely continued that of nodes 1 and 2, with a move that had added node 4 under serial 2, so the comparison had found no conflict.
 The surviving history then added shard 1.1 under serial 2, and node 4 under serial 3. Node 4 answered a message for serial 3 with `Removed` and its own membership, which lacked both.
-The replica on 1.1 deleted itself. With node 3 down, the joint configuration had no majority. [The earlier fix](diverged-replica-removes-healthy-replicas.md) covered only a replica that knows of a conflict.
+The replica on 1.1 deleted itself. With node 3 down, the joint configuration had no majority. [The earlier fix](diverged-replica-removes-healthy-one.md) covered only a replica that knows of a conflict.
 
 **Fix.** Two rules reject what no single history can produce.
 - A replica reports no removal of a later serial of its own node, because that serial is assigned only after its own removal.
