@@ -238,6 +238,7 @@
 - [An earlier release's application with many overrides did not load](deploys/overridden-initializers-exceed-load-limit.md)
 - [An upgrade ran an overriding initializer out of order](deploys/overriding-initializer-runs-out-of-order.md)
 - [An edited initializer of an overwritten field changed another field](deploys/overwritten-initializer-changes-reader.md)
+- [Derived types missed rest and type parameters, and changed with any method beside `getRef(this)`](deploys/parameters-of-derived-types.md)
 - [A revert that kept an unrelated field was no rollback](deploys/partial-revert-skips-step.md)
 - [A paused leader committed a call with earlier code after `deploy` had returned](deploys/paused-leader-commits-earlier-code.md)
 - [A deploy changed the meaning of a pending timer, or removed its method](deploys/pending-message-misread.md)
@@ -366,6 +367,7 @@
 - [A refuted disk discarded replicas that had no other copy](disks/refuted-disk-discards-only-copy.md)
 - [A node that its peers had refuted voted with another shard, and acknowledged commits were lost](disks/refuted-node-votes-with-another-shard.md)
 - [A start with a lower shard count deleted the last copies of lost vats](disks/removed-shard-deletes-last-copy.md)
+- [A repeated `accept-rollback` did not report the cluster that it had closed](disks/repeated-rollback-hides-closing.md)
 - [A repeated acceptance without the latest replica left transactions partial, and listed none](disks/repeated-rollback-hides-partial-transactions.md)
 - [An old copy of a disk passed its witness after 64 starts](disks/restarted-copy-passes-witness.md)
 - [Returning the original data directories emptied new vats](disks/returned-directories-lose-new-vats.md)

@@ -66,8 +66,8 @@ pub struct NodeStatus {
     pub id: u32,
     pub is_reachable: bool,
     pub replica_count: u32,
-    #[serde(default)]
-    pub leader_count: u32,
+    /// `None` for an unreachable node.
+    pub leader_count: Option<u32>,
 }
 
 impl Status {

@@ -163,3 +163,18 @@ fn wide_payments_keep_80_percent_of_their_commits_in_a_burst_of_retrying_callers
     assert!(commit_counts[1] >= 380, "the first rate exceeds the capacity: commit_count={}", commit_counts[1]);
     assert!(commit_counts[2..].iter().all(|&count| count >= 320), "commit_counts={commit_counts:?}");
 }
+
+#[test]
+#[should_panic(expected = "the p99 has not returned")]
+fn known_issue_p99_is_back_within_2_s_on_every_seed() {
+    let options =
+        PeakOptions { burst_factor: Some(10), burst_seconds: 5, seconds: 11, ..create_furlong_mix(9, 20, 3000) };
+    vatline_simulator::repeat_scenario(|| {
+        let run = run_peak_scenario(1, &options).unwrap();
+        let [before, after] = [0, 9].map(|second| {
+            let offsets = SECOND * second..SECOND * (second + 2);
+            run.get_latency(99, |sample| offsets.contains(&sample.offset))
+        });
+        assert!(after <= before * 3 / 2, "the p99 has not returned: before={before:?} after={after:?}");
+    });
+}

@@ -281,7 +281,8 @@ impl<'a> StepChecker<'a> {
                     if self.active_methods.contains_key(name) { "has a new statement that" } else { "is new, and" };
                 let remedy = match active.get_owner(name) {
                     Some(_) => format!(
-                        "set `static version = {0}` in {name} with that code under `if (fromVersion < {0})`",
+                        "set `static version = {0}` in {name} with that code under `if (fromVersion < {0})`, and \
+                         delete the finished steps",
                         static_version.saturating_add(1)
                     ),
                     None => format!("move its steps into {0}.migrate and raise {0}.version", class.name),

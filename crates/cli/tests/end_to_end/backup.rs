@@ -362,7 +362,14 @@ fn a_default_backup_yields_no_token_and_names_the_key_to_keep() {
         assert!(String::from_utf8_lossy(&output.stderr).contains(cluster.path.join("cluster.key").to_str().unwrap()));
         TestCluster::new().assert_failure(&["restore", &path], "has no cluster.key");
     }
-    cluster.assert_failure(&["backup", "s3://bucket/backup", "--include-cluster-key"], "never uploaded");
+    let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let mut command = cluster.build_command(&["backup", "s3://bucket/backup", "--include-cluster-key"]);
+    command.env("AWS_ENDPOINT", format!("http://{}", listener.local_addr().unwrap())).env("AWS_ALLOW_HTTP", "true");
+    let output = command.env("AWS_ACCESS_KEY_ID", "mock").env("AWS_SECRET_ACCESS_KEY", "mock").output().unwrap();
+    assert!(
+        !output.status.success() && String::from_utf8_lossy(&output.stderr).contains("never uploaded"),
+        "{output:?}"
+    );
 }
 
 #[test]

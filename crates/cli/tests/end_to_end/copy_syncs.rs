@@ -63,8 +63,7 @@ fn a_running_node_syncs_its_witness_after_a_change_of_its_files_mode() {
     };
     let initial_count = count_syncs();
     assert_eq!(count_syncs(), initial_count, "an ordinary commit does not sync the witness");
-    assert!(
-        Command::new("chmod").args(["-R", "g+w"]).arg(cluster.path.join("nodes/1/data")).status().unwrap().success()
-    );
+    // It exits with status 1 if the node removes a file meanwhile.
+    Command::new("chmod").args(["-R", "g+w"]).arg(cluster.path.join("nodes/1/data")).status().unwrap();
     wait_until(|| count_syncs() > initial_count);
 }

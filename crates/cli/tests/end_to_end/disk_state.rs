@@ -389,6 +389,7 @@ fn a_rollback_closes_the_cluster_until_the_operator_has_repeated_a_revocation() 
 
     cluster.run(&["node", "accept-rollback", "--accept-partial"]);
     cluster.assert_failure(&["query", &viewer, "getBalance"], "the cluster is closed");
+    assert_eq!(cluster.run_json(&ACCEPT_COMMAND)["is_closed"], true, "a repeat of the command reports that too");
     cluster.run(&[&arguments[..], &["--operator"]].concat());
     cluster.run(&["cluster", "open"]);
     cluster.assert_failure(&["query", &viewer, "getBalance"], "reference_revoked");
@@ -420,7 +421,11 @@ fn a_second_rollback_reinstates_a_vat_of_an_abandoned_deploy_only_after_a_confir
 
         let command = ["node", "accept-rollback", "--accept-partial"];
         if is_deploy_abandoned {
-            cluster.assert_failure(&command, "--accept-abandoned-deploy");
+            // The refusal must outlast the directory's answer.
+            for _ in 0..5 {
+                std::thread::sleep(std::time::Duration::from_millis(400));
+                cluster.assert_failure(&command, "--accept-abandoned-deploy");
+            }
             accept_and_open(&cluster, &["--accept-partial", "--accept-abandoned-deploy"]);
         } else {
             // The node first asks the directory for its deploy.

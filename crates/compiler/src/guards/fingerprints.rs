@@ -241,6 +241,9 @@ impl<'a> SourceCollector<'a, '_> {
                     self.add_syntax(index, Syntax::Type(argument));
                 }
             }
+            if let Some(parameters) = owner.type_parameters.as_deref().filter(|_| self.sources.len() > source_count) {
+                self.add_node(index, parameters, Self::visit_ts_type_parameter_declaration);
+            }
             self.add_merged_declarations(index, owner.id.as_ref());
         }
         self.class = outer_class;
@@ -273,6 +276,16 @@ impl<'a> SourceCollector<'a, '_> {
     fn add_function(&mut self, index: usize, function: &'a Function<'a>, includes_result: bool) {
         for parameter in &function.params.items {
             self.add_variable(index, super::Variable::from_parameter(parameter), true);
+        }
+        if let Some(rest) = &function.params.rest {
+            self.add_variable(
+                index,
+                super::Variable { annotation: get_annotation(&rest.type_annotation), ..Default::default() },
+                true,
+            );
+        }
+        if let Some(parameters) = function.type_parameters.as_deref() {
+            self.add_node(index, parameters, Self::visit_ts_type_parameter_declaration);
         }
         match (get_annotation(&function.return_type), &function.body) {
             _ if !includes_result => {}
@@ -569,6 +582,17 @@ impl<'a> Visit<'a> for SourceCollector<'a, '_> {
         match (expression, self.class) {
             _ if !self.includes_members => {}
             (Expression::Identifier(identifier), _) => self.add_local_variable(identifier),
+            // As with `Ref<Class>`, only the members that the sources name count.
+            (Expression::CallExpression(call), Some(class))
+                if matches!(call.arguments[..], [Argument::ThisExpression(_)])
+                    && call.type_arguments.is_none()
+                    && matches!(
+                        self.graph.resolve_expression(self.module_index, &call.callee),
+                        Some(Definition::Runtime("getRef"))
+                    ) =>
+            {
+                return self.add_class(class);
+            }
             (Expression::ThisExpression(_), Some(class)) => {
                 self.add_class(class);
                 self.add_members(class, None, self.member_detail);

@@ -22,7 +22,7 @@ impl Nemesis<'_> {
     async fn kill_once_idle(&mut self, kind: FaultKind, cluster: &mut LocalCluster) -> anyhow::Result<()> {
         let status = retry_until_timeout(async || {
             let status = self.load.operator.check_health().await?;
-            let leader_count: u32 = status.nodes.iter().map(|node| node.leader_count).sum();
+            let leader_count: u32 = status.nodes.iter().filter_map(|node| node.leader_count).sum();
             ensure!(leader_count == 1, "leader_count={leader_count}, but only the directory may have a leader");
             Ok(status)
         })

@@ -203,7 +203,11 @@ impl History {
     fn confirm_unused_statements(&mut self, mode: DeployMode) {
         self.confirm_returning_fields();
         let result = self.cluster.plan_in_mode(&self.release.format_source(), mode);
-        let is_refused = result.is_err_and(|refusal| !self.release.has_step || refusal.contains("would run again"));
+        let is_refused = result.is_err_and(|refusal| {
+            let [repeat_count, finding_count] =
+                ["would run again", "`--accept-change Item`"].map(|text| refusal.matches(text).count());
+            !self.release.has_step || (repeat_count > 0 && repeat_count == finding_count)
+        });
         self.cluster.accepted_changes.extend(is_refused.then(|| "Item".into()));
     }
 

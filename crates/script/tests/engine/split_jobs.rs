@@ -18,6 +18,7 @@ fn deploy_body(body: &str) -> Harness {
            addAndFail(delta) {{ this.cash.add(delta); throw new Error('refused'); }}
            async pause(count) {{ for (let index = 0; index < count; index++) await getRef(this).touch(); }}
            async canBuy() {{ return this.stock > 0 && (await this.pause(1), true); }}
+           async requireStock() {{ if (!await this.canBuy()) throw new Error('sold'); }}
            async sell() {{ await this.pause(1); this.stock--; }}
            async sellIf(check) {{ if (await check) await this.sell(); }}
            async sellAtOnce() {{ await this.pause(1); if (this.stock > 0) this.stock--; }}
@@ -276,4 +277,10 @@ fn additions_that_violate_a_bound_in_every_order_of_jobs_abort() {
     let mut harness = deploy_body(&swap);
     harness.call("addCash", &[parse_json("1")]).unwrap();
     harness.expect_success("run");
+}
+
+#[test]
+fn known_issue_a_check_that_only_throws_oversells() {
+    let body = "const job = () => this.requireStock().then(() => this.sell()); await Promise.all([job(), job()]); return this.stock;";
+    expect_json(run_body(body), "-1");
 }

@@ -40,6 +40,10 @@ pub fn run_effect_scenario(seed: u64) -> Result<Statistics, Violation> {
     let (options, mut fault_kinds) = (draw_options(&mut rng), draw_fault_kinds(&mut rng));
     fault_kinds.retain(|&kind| kind != FaultKind::Deploy);
     tracing::info!(?options, ?fault_kinds, "scenario");
+    let transaction = &options.settings.transaction;
+    let has_slow_visits = transaction.max_step_cost <= 12 || transaction.max_inline_rounds <= 2;
+    // The visits of 24 jobs to 240 members take 288 s at 20 a second.
+    let max_extension_count = if has_slow_visits { 4 } else { 0 };
     let can_job_fill_outbox = options.settings.transaction.max_outbox_messages <= MAX_JOB_BATCH_SIZE;
     let mut simulation = Simulation::with_engine(rng.random(), options, create_script_engine);
     let dispatchers = create_dispatchers(&mut simulation)?;
@@ -64,7 +68,7 @@ pub fn run_effect_scenario(seed: u64) -> Result<Statistics, Violation> {
     for step in steps {
         let wait = |simulation: &mut Simulation| simulation.wait_for_task(step, PROGRESS_TIMEOUT);
         // A full outbox refuses each step that sends to it.
-        let response = if can_job_fill_outbox { wait_for_jobs(&mut simulation, wait)? } else { wait(&mut simulation)? };
+        let response = wait_for_jobs(&mut simulation, if can_job_fill_outbox { max_extension_count } else { 0 }, wait)?;
         if let ResponseBody::Aborted { failure, .. } = response {
             let is_expected = matches!(
                 failure.code,
@@ -91,7 +95,7 @@ pub fn run_effect_scenario(seed: u64) -> Result<Statistics, Violation> {
                 ensure!(violations.as_array() == Some(&[]), Promise::Progress, "events={}", violations.to_json());
                 Ok(())
             };
-            wait_for_jobs(&mut simulation, |simulation| simulation.retry_check(check_events))?;
+            wait_for_jobs(&mut simulation, max_extension_count, |simulation| simulation.retry_check(check_events))?;
         }
     }
     Ok(Statistics::collect(&simulation))
@@ -101,19 +105,21 @@ pub fn run_effect_scenario(seed: u64) -> Result<Statistics, Violation> {
 /// visits take over a minute if the settings move each to the background lane.
 fn wait_for_jobs<T>(
     simulation: &mut Simulation,
+    max_extension_count: u32,
     mut wait: impl FnMut(&mut Simulation) -> Result<T, Violation>,
 ) -> Result<T, Violation> {
     let count_deliveries = |Simulation { cluster, .. }: &Simulation| -> u64 {
         let reports = cluster.list_nodes().filter_map(|node| cluster.get_report(node));
         reports.map(|report| report.transactions.messages_delivered_total).sum()
     };
-    loop {
+    for _ in 0..max_extension_count {
         let min_count = count_deliveries(simulation) + MAX_JOB_BATCH_SIZE as u64;
         match wait(simulation) {
             Err(Violation { promise: Promise::Progress, .. }) if count_deliveries(simulation) >= min_count => {}
             result => return result,
         }
     }
+    wait(simulation)
 }
 
 fn create_dispatchers(simulation: &mut Simulation) -> Result<Vec<Token>, Violation> {

@@ -110,13 +110,14 @@ fn the_replaced_disks_of_a_lost_timeline_stay_unready() -> TestResult {
     Ok(())
 }
 
-/// Returns true if a move of `timeline` to other hosts has ended.
-fn has_moved_off(simulation: &Simulation, shard: NodeId, timeline: TimelineId) -> bool {
+/// Returns true if a move of `timeline` to other hosts has ended on a replica with at least `min_turn_count` turns.
+fn has_moved_off(simulation: &Simulation, shard: NodeId, timeline: TimelineId, min_turn_count: Option<u64>) -> bool {
     let cluster = &simulation.cluster;
     let nodes =
         cluster.list_nodes().flat_map(|host| cluster.list_shards(host)).filter_map(|other| cluster.get_node(other));
     nodes
         .filter_map(|node| node.replicator().get_replica_status(timeline))
+        .filter(|status| status.is_voter && Some(status.turn_count) >= min_turn_count)
         .any(|status| status.is_settled && status.membership.voters().all(|voter| voter.host() != shard.host()))
 }
 
@@ -164,7 +165,7 @@ fn run_rollout(seed: u64) -> TestResult {
         for (shard, timeline, expected_count) in expected_counts {
             let turn_count = count_turns(&simulation, shard, timeline);
             assert!(
-                turn_count >= expected_count || has_moved_off(&simulation, shard, timeline),
+                turn_count >= expected_count || has_moved_off(&simulation, shard, timeline, expected_count),
                 "shard={shard} timeline={timeline} {turn_count:?}"
             );
         }

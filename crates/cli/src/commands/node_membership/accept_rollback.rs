@@ -108,10 +108,15 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     }
     (readmit_drained_nodes(&cluster, &client).await)
         .context("a node whose drain the rollback has undone may get no secrets; repeat the command")?;
+    // An interrupted run of this command may have closed it.
+    is_closed |= status.is_closed;
     match timelines.len() {
         _ if cluster.is_json => print_json(
             &json!({"timelines": timelines, "absent_nodes": absent_nodes, "search": search_report, "is_closed": is_closed}),
         ),
+        0 if is_closed => {
+            print_line("No timeline waits for an untrusted disk. The cluster is closed until `vatline cluster open`.")
+        }
         0 => print_line("No timeline waits for an untrusted disk, so nothing was changed."),
         count if is_closed => print_line(format_args!(
             "The rollback is accepted for {count} timeline(s), and the cluster is closed until `vatline cluster open`."

@@ -193,6 +193,13 @@ pub const DERIVED_TYPES: &[(&str, &str)] = &[
     ("class Tin extends Persistent { value; constructor() { super(); this.value = { cents: 5 }; } }", "Tin['value']"),
     ("class Tin extends Persistent { #a = { cents: 5 }; get value() { return this.#a; } }", "Tin['value']"),
     ("class Tin extends Persistent { private a = { cents: 5 }; value = this.a; }", "Tin['value']"),
+    ("class Tin extends Persistent { add(...all: { cents: number }[]) {} }", "Parameters<Tin['add']>[0]"),
+    ("class Tin extends Persistent { add<T extends { cents: number }>(one: T) {} }", "Parameters<Tin['add']>[0]"),
+    ("class Tin<T = { cents: number }> extends Persistent { value!: T }", "Tin['value']"),
+    (
+        "class Tin extends Persistent { getSelf() { return getRef(this); } getQuote() { return { cents: 5 }; } }",
+        "Awaited<ReturnType<ReturnType<Tin['getSelf']>['getQuote']>>",
+    ),
 ];
 
 /// The classes that [`DERIVED_TYPES`] use.
@@ -227,6 +234,7 @@ fn an_edit_that_keeps_a_derived_type_needs_nothing() {
         "fee = 100; a = new PersistentList<Partial<Pick<Item, 'fee'>>>();",
         "limits = { max: 100 }; a: Item['limits'][] = [];",
         "fee = 100; a?: Item['fee'] extends number ? number : never;",
+        "a?: ReturnType<Item['describe']>; describe() { return { item: getRef(this) }; } getFee() { return 100; }",
         "a?: keyof Item; open100() {} open1() {} /* Addition. */",
         "size = 5; fee = 0; a!: Counter; constructor() { super(); this.open(100); }
          open(fee: number) { this.fee = fee; this.a = new Counter(0, { max: this.size }); }",
