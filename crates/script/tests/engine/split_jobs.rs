@@ -281,6 +281,11 @@ fn additions_that_violate_a_bound_in_every_order_of_jobs_abort() {
 
 #[test]
 fn known_issue_a_check_that_only_throws_oversells() {
-    let body = "const job = () => this.requireStock().then(() => this.sell()); await Promise.all([job(), job()]); return this.stock;";
-    expect_json(run_body(body), "-1");
+    let format_body = |other_job: &str| {
+        format!(
+            "const job = () => this.requireStock().then(() => this.sell()); await Promise.all([{other_job}, job()]); return this.stock;"
+        )
+    };
+    expect_failure(run_body(&format_body("job()")), ErrorCode::UnawaitedCall, "race on Root.stock");
+    expect_json(run_body(&format_body("this.sellAtOnce()")), "-1");
 }
