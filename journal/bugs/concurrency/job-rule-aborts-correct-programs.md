@@ -31,7 +31,7 @@ A summary no longer merges its jobs, so one search replaces the three groupings.
 
 ## Costs and limits
 
-`requireStock().then(() => sell())`, whose check throws and returns nothing, can oversell again, as in 0.4.0. Its case was removed from `check_and_sale_in_separate_calls_are_one_job`.
+`requireStock().then(() => sell())`, whose check throws and returns nothing, can oversell again, as in 0.4.0 (`known_issue_a_check_that_only_throws_oversells`). Its case was removed from `check_and_sale_in_separate_calls_are_one_job`.
 Its execution equals that of a queue whose first order is refused: one call only reads and fulfills, another writes, and a third waits for the first and then reads and writes.
 No rule on executions can abort one and commit the other. The queue is correct, follows the manual and would abort only for some data, so its tests would pass.
 The manual of 0.4.0 already says not to split a job into a chain of `then`. So the queue commits.

@@ -493,12 +493,51 @@ Three new tests can pass without their subject:
 ### After that review
 
 Applied: the searches of killed nodes must be complete, the orderly stop passes no `--accept-partial`, the retired credential also refuses `ConfirmMembers`, the model confirms `Peer` only for a refusal that names `migrate`, and `slow_reads.c` is back.
-Not applied: the repeated `DrainNode`, the confirmations of `deploy_histories.rs` and `legacy.rs`, and the two other tests that can pass vacuously.
+Not applied at that time: the repeated `DrainNode`, the confirmations of `deploy_histories.rs` and `legacy.rs`, and the two other tests that can pass vacuously.
 
-Nobody has reviewed these later changes:
+These later changes are in the next review:
 
 | Test | Change | Reason |
 |---|---|---|
 | `restart_until` | It waits up to 1 s for a further checkpoint | `discarded_turns_are_counted_and_reported_as_a_gap` timed out once. By its log, each checkpoint preceded the elections, which a quick restart now delays |
 | `each_kind_keeps_80_percent_at_five_times_…` | **Weaker:** the p99 must return on 3 of 5 seeds, and stay within 4 times on all | Its seed flipped. 12 of 16 seeds passed at 945662b2, and 10 afterwards |
 | `check_and_sale_in_separate_calls_are_one_job` | **Weaker:** the case of a check that only throws is removed | Its execution equals that of a correct queue |
+
+## From 5059bacd to a3b7223a
+
+A model that had written none of the changes read the changed tests, and ran none. Added query lists and `--include-cluster-key` options were skipped.
+
+| Weaker test | What it no longer catches | Reason | Smallest remedy |
+|---|---|---|---|
+| `wait_for_jobs`, in the scenario of effects | A late step, timer, task or job while any 64 messages a minute are delivered. Only the limit of events ends the wait, and the final check has it under all settings | It holds for jobs whose visits need over 60 s. The step of seed 300015 still waits 90 s behind a job, which is the product's behavior | Extend only under the settings that slow the visits, and to 300 s |
+| `a_rollout_that_follows_readiness_…` | A ready node that is behind, if any outdated replica has a membership without it | It holds, but the excuse is wider than the reason | Ask only replicas that have the expected turns |
+| `each_kind_keeps_80_percent_at_five_times_…` | A p99 of 1.5 to 4 times on two of five seeds. Seeds 1 and 3 use both allowances. The shares are now checked on all five | It shows that the product misses the limit, not that the test was wrong | An expected failure with the original limit on every seed |
+| `check_and_sale_in_separate_calls_are_one_job` | A check that only throws, which oversells again | It holds, but that open bug has no test | Keep the case as an expected failure |
+| The model of `deploy_histories.rs` | Any other finding about `Item` in a refusal that says "would run again", now also in a revert | It holds for that one finding | Confirm only if it is the sole finding |
+| The simulator's fault `TwoOldCopies` | The return of a current disk while the other node lacks a shared replica, and that of both disks after both nodes have run | It holds: each lost two of three replicas. A missing repair is now a violation | None. The former fault exceeded the promises |
+| `shard_change_beside_diverged_replica_loses_leaders` | Timelines that lack a leader for up to 20 s more, or in all but one of 40 samples. Every query must still succeed | It holds: a running move has no leader for a moment | Require most of 40 samples without a leaderless timeline |
+| `one_timeline_call_has_bounded_work` | 19% more allocations, 48% more allocated bytes, and about 30% more logged and sent bytes | It holds: it is the [recorded cost](../../bugs/clients/repeat-after-acknowledgement.md) of a fix. The measured figures are about 10% below the limits | None while that fix stays |
+
+| Other tests | Verdict |
+|---|---|
+| The fault `Drain`, guessed rows, `start_and_accept_killed_nodes`, the orderly stop, the retired credential, `model/mod.rs`, divergent uploads, the archive's mode | Stricter. Only `Simulation::verify` waits for a drain, so the scenario of effects does not |
+| Queries of a login, applications without query lists, classes in JavaScript, changed copies of entries | Stricter, for changed behavior. The deleted test of writes to `this` has no subject, since every unlisted query is refused |
+| `restart_until`, reused engines, the simulator's `migrate`, `conversions.rs`, `model/edits.rs`, the mailbox, the keys of backups, the load and settings of the fault tests | As strict: only their setups changed |
+| `accept_and_open`, `the_body_of_a_method_counts_only_…` | As exact, for changed behavior. Four types now accept a new method, and an edited result is refused as before |
+| `mutations/run` | Ten patches run their scenario instead of seeds, and each of those exists. It no longer shows that seeds catch `no-horizon` and `no-phantom-validation`. The script has not been run |
+| `replaced/zone_loss_stops_vats_of_chart` | The same faults and assertion. The original read no chart. It skips each installation that the chart refuses, and CI no longer runs it |
+| `harness.py` | It lists every public method as a query, so only the two scripts that opt out cover the default |
+| Eleven deleted scripts of `reproductions/open` | Each expected a bug, and the journal names each. Their replacements were not compared with them |
+
+Every new test has an assertion, and those of the simulator are deterministic. These have gaps:
+
+| New test | Gap | Remedy |
+|---|---|---|
+| `promises_hold_with_idle_vats_on_shards` | It is ignored since it failed on shared cores, so CI still has no fault test with idle vats. A lack of CPU time is only the likely cause | Compare a run without idle vats under the same load. List the failure as a known issue until then |
+| `a_running_node_syncs_its_witness_…` | `chmod -R` fails if the running node removes a file meanwhile | Ignore its status. The wait that follows needs its effect |
+| `a_second_rollback_reinstates_a_vat_…` | Every deploy is refused until the directory has answered, so one early refusal proves nothing | Require the refusal for 2 s |
+| `a_default_backup_yields_no_token_…` | It names a bucket and no endpoint. If the guard breaks, the command contacts the default addresses of S3 and its credentials | Use a local listener and mock credentials |
+| `search_for_the_end_outlasts_a_slow_election`, `uploads_keep_failing_…` | They need real time: a probe within 100 ms in each 1.5 s, and a poll within a state that lasts 1 s. Only a stall of over 1 s fails them | None until one fails |
+
+Another model then applied every remedy above, as the reviewer wrote it, apart from the comparison for idle vats. The check that only throws got another form, since two such jobs now abort.
+The limit of `wait_for_jobs` was not rerun on seeds 300015 and 930000003, nor was the changed script. Still unchanged are the confirmation of `legacy.rs` and the two tests that can pass vacuously.

@@ -1,7 +1,7 @@
 # The state of the fixes after 0.4.0
 
-Testers, which are models, had shown 212 bugs of 0.4.0 with a script each. The scripts of 202 now pass, three of them as the replacements in `reproductions/replaced/`; all ran once more on an optimized build of 1399420a. The other 10 are in `reproductions/open/`, where CI expects them to fail.
-Further testers tried 0.4.0 and then each group of fixes, and left [leads](leads-after-0-4-0.md). They found 35 bugs before 945662b2, and 45 after it, of which 3 are open. Many were regressions of those fixes.
+Testers, which are models, had shown 212 bugs of 0.4.0 with a script each. The scripts of 208 have passed, four of them as the replacements in `reproductions/replaced/`. All of them last ran together on 1399420a, when 202 passed; a sample of 109 ran after the defaults changed.
+Further testers tried 0.4.0 and then each group of fixes, and left [leads](leads-after-0-4-0.md). They found 35 bugs before 945662b2, 45 up to 6d5aa8e8, and 39 since. Nine of those are open. About half were regressions of the fixes.
 A passing script does not end its kind: [the known issues](../../../docs/known-issues.md#others) list what each fix leaves, mostly without a test.
 
 ## What the fixes cost
@@ -17,45 +17,63 @@ This measures all fixes together, below the capacity. The capacity was not measu
 | CPU seconds of the whole run | 184, 183, 182 | 185, 182, 186 | 192, 196, 197 | 200, 191, 194 |
 
 The run of 963 ms followed the builds, and its delay is not traced. A query of a hot row takes 2 more trips. [600 nodes](../performance/where-the-time-goes.md) ran 945662b2.
-`accept-rollback` with 4,000 idle vats took a tester 17 to 29 s on a loaded machine, and 0.9 s with 0.4.0.
+`accept-rollback` with 4,000 idle vats takes 2.2 s, and took 0.9 s with 0.4.0.
+
+Two further sittings measured the later fixes in the same way. The first kept no latencies. In the second, the host withheld a part of the cores, so its latencies are about twice the above and vary widely.
+
+| Runs 1, 2, 3 | 47dcc6f5 | a5357fdd | 47dcc6f5, on a busy host | 214f93b2 |
+|---|---|---|---|---|
+| Protocol threads, µs for each transaction | 123, 125, 129 | 131, 133, 133 | | |
+| Logged bytes for each transaction | 1,765, 1,788, 1,787 | 2,035, 2,039, 2,036 | 1,679, 1,730, 1,734 | 1,975, 1,979, 2,004 |
+| CPU seconds of the whole run | 188, 187, 194 | 193, 199, 196 | 197, 190, 185 | 194, 194, 196 |
+| Elections | 515, 267, 305 | 923, 983, 711 | 556, 472, 272 | 390, 1,000, 743 |
+| Purchase p50, ms | | | 72.8, 28.2, 26.6 | 35.4, 34.7, 24.0 |
+| Purchase p99, ms | | | 1,154, 58.4, 51.3 | 87.8, 67.3, 60.3 |
+
+The log has grown by 14%, probably because [results of `undefined` are stored](../../bugs/clients/repeat-after-acknowledgement.md). The further elections are not traced; the cluster also ends with up to 150 more timelines, which are spares.
 
 ## Open scripts
 
 | Script | State |
 |---|---|
-| `default_backup_yields_live_root_token`, `compiled_package_exposes_private_method`, `query_without_list_tries_pin` | Not begun. Each changes a default on which other scripts rely |
-| `zone_loss_stops_vats_of_chart` | The chart refuses more pods than zones instead of spreading them. The script does not read the chart, and cannot pass |
-| `repeat_after_acknowledgement_reads_undefined` | By reasoning only: the root cannot tell a deleted result from an unstored `undefined`. Marking each outcome would split the runs of a session for ever. Answering "expired" would be wrong for the repeated calls of existing clients. It needs a new kind of call |
-| `shard_count_change_exhausts_memory` | The gateway's routes and the block cache remain |
-| `accept_rollback_activates_all_idle_vats` | It passed its last three runs, in 38 to 115 s. By reading, the delay of deactivations makes 35 s the minimum |
-| `quiet_vat_refused_for_neighbor_permits` | It passed three times after its fix. On the optimized build, 1 of 5 runs had a refusal, of 1 call in 139. That is not traced |
-| `restarts_with_full_spool_exceed_memory` | Not attempted. The plan is to give no allowance and no reserve once the unfinished checkpoints exceed twice their limit |
-| `messages_of_migration_refuse_senders` | A rule that admits the messages of an upgrade was written, and has never run |
-| `hot_object_stays_slow_with_short_timeouts` | [One cause](../../bugs/streams/repeat-loses-its-locks.md) is fixed. It then passed once and failed twice, once on an optimized build |
-| `relayed_check_still_oversells` | The result passes through a variable. [A wider rule](../../bugs/concurrency/job-rule-aborts-correct-programs.md) aborted correct programs |
-| `search_fails_on_idle_vats_with_slow_disks` | Not attempted |
+| `check_through_two_packages_oversells` | Not attempted: each further relay that the check followed has aborted correct programs |
+| `spread_of_earlier_copy_loses_change` | The form with an array remains. Detecting it would abort the correct `set(key, [...first, last.pop()])` |
+| `raised_condition_repeats_step`, `step_in_override_is_unchecked` | Not attempted, apart from the refusal's text, which now says to delete the finished steps |
+| `subclass_overrides_private_method_of_queue` | Not attempted. It is a regression of deploying the classes of 0.4.0 before the finalization |
+| `deploy_removes_reply_of_earlier_task` | Not attempted. The planner could give a queue's class a conversion that lists the changed reply methods, and the dry run would check the entries without `reservationTimer` |
+| `until_has_later_calls_after_leader_failure` | Not attempted. It needs commit times in the log's entries |
+| `timer_fires_early_after_correction_on_two_nodes` | Not attempted. Two clocks that have always differed do not show which is right |
+| `shard_count_change_exhausts_memory` | The gateway's routes and the block cache remain. By reading, the library's cache can be neither resized nor cleared, and boxing the routes' search state would save only 9 MiB |
+| `accept_rollback_activates_all_idle_vats` | Reinstated vats become idle sooner. The script, with 120,000 vats, has not run since |
+| `messages_of_migration_refuse_senders` | Not attempted. One upgrade can exceed the limit by itself, so the backfill's messages must not take the credit of calls, must wait for half of the limit, and need a credit of their own |
+| `quiet_vat_refused_for_neighbor_permits` | One call of about 80 was refused in 1 of 3 runs. That is not traced |
+| `hot_object_stays_slow_with_short_timeouts` | [Two causes](../../bugs/streams/repeat-loses-its-locks.md) are fixed. On a busy machine it then passed, failed and missed its trigger once each |
 
 ## Fixed only in part
 
 | Bug | What remains |
 |---|---|
-| Two histories after a rollback of 0.4.0 | They are detected only after `upgrade finalize`. One upgrade of such a cluster lost 141 of 2,166 calls that 0.4.0 had acknowledged after its rollback. That is not traced |
-| Entry copies | Three patterns commit without a change, and 0.4.0 aborted one of them. Their values equal those of correct programs |
+| Two histories after a rollback of 0.4.0 | [The loss at the upgrade](../../bugs/replication/later-member-overwrites-commits.md) is fixed, but for three states. Release 0.4.0 itself loses those calls at a restart |
+| Entry copies and concurrent jobs | Some mistakes equal correct programs. Two correct programs of 0.4.0 now abort: a fallback after a refused update, and a value that uses a change of another copy |
 | Vats founded again | The loss of all founders' volumes within a permit's 24 hours |
 | Earlier code after a deploy | For an unreachable leader it relies on a lease, so `guarantees.md` has that exception to "no safety property depends on clocks" |
 | The record's `clock` | It needs calls to be further apart than their clocks differ. No commit wait was built or measured |
-| Point-in-time recovery | Later calls within one `upload_interval` of a leader's failure |
 | Secrets | The record shows the numbered ids of the client libraries |
-| Hot purchases | The backlogs after faults and bursts, and the collapse of wide payments, were not attempted |
-| The manual | CI runs or checks the tutorial and two examples, not every example |
+| Hot purchases | [Wide payments](../../bugs/admission/wide-payments-collapse.md) are fixed in the simulator, by a change of routing instead of permits; no real cluster has run them. The backlog after a fault is smaller, and `strict_fault_tests` still fails |
+| Upgrades in streams | A `migrate` that uses another vat probably still slows a hot object that selects its objects |
+| The chart | It refuses more pods than zones instead of spreading them |
+| The manual | Each example is checked or listed as exempt. `cargo`, Helm, the simulator and `vatline-faults` are exempt |
 | A salvage of earlier code with later timers | Its script no longer reaches its trigger, which is no pass |
 
 ## Checks that are still to do
 
-- No tester has tried the fixes to permits, stalled handlers and backfills, nor the second fixes to races, tasks, deploy checks, recoveries and diverged replicas.
-- On that build, 41 of the 42 fixed finds passed once more. `shard_change_beside_diverged_replica_loses_leaders` did not reach its trigger.
-- Several tests [remain weaker](changed-tests.md) than in 0.4.0. Two simulator tests have no spare seed.
-- `vatline-simulator --effects --seed 300015` once left a call unanswered, on a build near d2449659. Seeds 770063940 of 47dcc6f5 and 57010674 of d97d768 are not traced.
-- `memory::large_messages_of_many_vats_for_one_are_all_handled` failed once at a load average of 80, and its message was not kept.
-- The seeded bugs all apply, but were not run. The simulator's programs guess no rows.
-- Several reports, node values, and fields of bundles, manifests and secrets are written at any cluster version. 0.4.0 ignored those that a downgrade has met; the node values of stops and refutations have met none.
+- No tester has tried the fixes to upgrades in streams, slow elections, the full spool, foreign removals, or the second fixes to races, entry copies and derived types.
+- These tests were not seen failing: the built-in classes before the finalization, the confirmation of a queue's type, the record's search on slow disks, the undone drain alone, two commands for query lists, the repeated rollback, the symbolic link, and the query that starts no transaction.
+- CI has no fault test with idle vats on shards: [the new one](../../bugs/testing/no-fault-test-with-idle-vats.md) is ignored, because it failed on shared cores.
+- The 31 seeded bugs were caught by one binary with a switch for each. The script `mutations/run` itself has not run.
+- About 3,000 fresh seeds have run, and not 100,000. `scripts/demo.sh` passed with a prebuilt binary, without its own build.
+- `handlers_starve_sending_calls` and `inbox_backlog_exhausts_memory`, which are scripts of earlier releases, failed on a busy machine, also with 6d5aa8e8. They need a run on an idle one.
+- On saturated or withheld cores, five fault tests of CI failed their checks of availability or liveness, and none of safety. Their clusters refused half of the calls as `overloaded`. No earlier commit ran beside them.
+- `memory::a_query_over_many_vats_is_served_gradually` and `large_messages_of_many_vats_for_one_are_all_handled` each failed once at a load average of 80 or more, and their messages were not kept.
+- A dropped design for slow elections left one call unanswered for 128 s in `stream_keeps_its_mirror_on_slow_disks`. That may be a latent bug.
+- Several reports, node values, and fields of bundles, manifests and secrets are written at any cluster version. A real downgrade after a rollback passed with 506da43f.

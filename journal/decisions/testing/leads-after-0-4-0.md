@@ -376,3 +376,160 @@ WITHOUT A FIND
 - HTTP watches under 6 partitions and pauses; watch_load.py for 35 s with --idle --shards: no violation.
 - Searches of 500 idle vats with a dead or a paused node: found the call, with a warning, in 5 to 10 s like 0.4.0.
 ```
+
+## The core, on 6d5aa8e8
+
+```text
+On 6d5aa8e8, compared with 0.4.0 where stated. Paths are under crates/. The machine's load average was 35 to 106, and clusters had 2 to 4 cores, so rates are rough.
+
+LEADS, worst first
+1. Once, my load of stalled messages counted 7 more additions than my model (808 messages). That model omitted timers that relay a failing message, of which about 2 were expected.
+   With exact accounting by tag, 3 further runs (2,167 messages) had no difference. Probably the model, but that run could not be checked again.
+2. By reading: a transaction keeps its commit bytes in Phase::Upgrading (transaction/src/executor/waiting.rs:34 clears them only for Sleeping). If its next execution needs a large upgrade that
+   does not fit beside them, that upgrade waits for its own requester. A handler has no deadline, so that would not end.
+3. `dead-letters list` fails with "no leader of timeline N answered" just after a deploy over 2,000 or 5,000 idle vats with syncs of 300 ms (2 of 2). Possibly the cause of client_reports_outage_during_slow_election.
+   Those deploys succeeded in 27 to 88 s. Not run on 0.4.0.
+4. A burst of 3,000 calls with upgrades, syncs of 200 ms and saturated cores gave 11 timeline_unavailable with no fault (once).
+5. A hot queue (set, scan of the head, delete) or a hot object that creates and destroys its successor has a p99 of 3 to 5 s with syncs of 40 ms and 60 callers, and a third of the rate of an increment. 0.4.0 is the same.
+6. Queries of a hot object take about 45% longer than in 0.4.0 with syncs of 40 ms (one run), probably since they wait for the log of a streamed change (transaction/src/leader/history/mod.rs).
+7. By reading: all stalled channels of a node share one retry schedule (transaction/src/admission/channel_memory.rs), so 15,000 that wait for one lost vat delay an unrelated, briefly stalled one by 60 s.
+8. By reading: each round of access upgrades stores the outcome of a new session in the requester's vat, for good.
+9. vatline_transactions_messages_delivered_total missed 1 or 2 of 2,000 to 3,000 handlers under load, also on 0.4.0. In the one run whose objects I read, all had run.
+
+RUN WITHOUT A FIND (harness_cuts_links.py passed, so the cuts take effect)
+- replay_load.py: 10 rounds, 12,900 requests, 73 faults and deploys, 5 nodes, 1 to 3 shards, idle vats.
+- version_load.py: 3 runs, 40,600 requests, 189 faults, 6 nodes in 3 domains, shards, syncs of 5 to 45 ms, repairs after 2 s. Two runs with clock skew had no safety violation,
+  and failed only its checks of recovery and watch lag on saturated cores; 0.4.0 failed the check of recovery too.
+- message_load.py with idle vats: 1 run, 17 faults. stream_load.py did not run: I passed a fault name that it lacks.
+- Messages and timers of 400 idle senders whose handlers need a lost vat, through restarts of all nodes, shard changes, moves, repairs and a migration: 5 runs, 3,766 messages, each once and in order (see lead 1).
+- 14 ways to lose or disturb a majority (stalled disks, rings, one-way cuts, empty disks), and the first 9 with idle vats: refusals within 2.2 s, or the timeout of a proposed call; healthy cells free within 0.8 s.
+- Creations, hot calls, messages and timers beside 9 faults of one node in 3 configurations: no failure, and no delay over 1.7 s.
+- 17 contended workloads and long scans on both releases, with syncs of 0 to 40 ms: no other regression. A call of 12 MB beside a lost participant or root frees healthy cells within 3 s.
+
+NOT REACHED: power loss, relays, slow links, the native clients as libraries, more than 5,000 vats, node add and drain, clock steps. No seeded bug has tested my own checkers.
+```
+
+## The operator's tools, on 6d5aa8e8
+
+```text
+Binary 6d5aa8e8. Paths are under crates/. The machine's load average was 50 to 90.
+
+LEADS, worst first
+1. The unsynced files of power_loss_after_accepted_copies_loses_commits also concern the installation of `restore --hosts-file` by scp, and the files that `node add` has the operator copy. By reading.
+2. The preview of `accept-rollback` classifies transactions after `decide_salvaged_attempts`, whose rewritten acceptor rows a rollback never gets (backup/src/salvage.rs). A commit that only one prepared participant has accepted could be partial and unlisted. 29 rollbacks under load showed none.
+3. A failed sync of a record segment is buffered, unlike the log. A restart could take the cached block for intact, and a later reboot would leave a gap (record/src/store/writer.rs). 5 such errors with small blocks showed none.
+4. The first object of a series can have an older header than its predecessor (see until_reports_clock_step_after_restart). About 150 recoveries around such restarts had the right state.
+5. The row of known-issues.md on replicas that 0.4.0 has left diverged: 2 runs with failovers before `upgrade finalize` lost no call. I did not check that they had diverged.
+6. With one of three nodes down, `status` lists a few new spare vats as unavailable just after a shard count change. It ended within 4 s.
+
+RUN WITHOUT A FIND (no seeded bug has tested my checkers)
+- Power loss, as a shutdown of ext4 on loop devices without a flush: about 17 runs of an extended rolling_upgrade_load on 1 to 6 nodes, with losses during starts, shard changes, node add, drain, rotations, finalize and accept-rollback,
+  with the witness on the same and on another volume, and beside full disks, damaged files, frozen volumes and wrong clocks. ext4's journal hides a missing sync of a directory.
+- Four of those runs went from 0.4.0 to this release, through rollbacks, back to 0.4.0, up again, and were finalized.
+- The archive's volume full, frozen and without power; its location changed, removed and replaced; prunes before and after accept-rollback.
+- A backup and a restore followed at once by a power loss. About 60 transient write errors, each with a restart and a reboot. The record after 56 power losses.
+- Upgrades from 0.1.0, 0.2.0 and 0.3.0: upgrade_load.py, and 14 power losses during the first starts on 1 and 3 nodes, then 0.4.0, this release and finalize.
+- Tasks, jobs, an index, timers and deploys through 5 rolling changes of release (4 runs). 12,000 vats with 600 timers through upgrade, downgrade, upgrade, finalize and a recovery.
+- 29 rollbacks of half of the nodes under three-vat and hot transactions: every partial one was listed, and later messages arrived once. 15 further shapes (idle, new and moved vats, timers).
+- 60 rollout steps by /ready with one damaged shard, empty or copied disks and shard changes. 33 rollouts beside dead, joining and draining nodes.
+- `finalize` beside two dead nodes, which returned on 0.4.0, served their vat, and kept its commit after their upgrade (once).
+- --before-deploy with migrations and a wrong clock on the directory's leader (12 recoveries). 65 commands on local clusters, equal to 0.4.0.
+
+NOT REACHED: S3, XFS, the rows of known-issues.md on secrets, permits, revocations after a rollback and the record's `clock`, and J1, J9, J21 and J22.
+```
+
+## Applications and clients, on 6d5aa8e8
+
+```text
+LEADS, WORST FIRST (none has a script)
+1. A result of the wrong type ends a task that 0.4.0 stored with a dead letter of forwardOutcome; a new task runs again instead (seen).
+2. A pending timer or job whose argument has an undeclared property passes a deploy that declares that name as optional with another type,
+   and one that changes a template literal type (seen, 0.4.0 too). Fields and task inputs have a check for the first.
+3. The record names the requester as `object` of an upgrade that an access caused. The root's history lists "migrate" for other objects'
+   upgrades, some without changes (seen; 0.4.0 names the requester too).
+4. Removed names are tracked as FIELD.NAME at any depth: removing u.address.city refuses a later u.employer.city as "Root.u.city" (seen).
+5. Adding or removing braces, or renaming the parameter, in a finished step of migrate is refused as a new statement (seen with both edits together).
+6. Enqueuing got more expensive: 28,000 tasks with replyTo in one call committed on 0.4.0, and exceeded the CPU limit (once, on busy cores).
+7. A task whose input is new Array(3000000) was not finished by a browser worker within 6 s; the Node.js worker finished it.
+8. Six concurrent calls over 4,000 outdated objects whose migrate writes one shared field took 8 to 10 s; 0.4.0 took 3 to 6 s (one run).
+
+RAN WITHOUT A FIND
+- A load with Node.js and browser clients, workers, watches, a follower of the record, jobs, two indexes, ordered messages and a migration
+  every few seconds, under kills, pauses, partitions and moves: 17 runs of 25 to 170 s on 3 to 6 nodes, with shards, hot accounts, a low
+  limit of active replicas, lost majorities, the client library of 0.4.0, rolling upgrades, and deploys with mixed releases.
+  Runs that began on 0.4.0 showed that release's own bug (`unknown` after a cancellation); the check allowed or ignored it there.
+- Six Chromium tabs with watches, calls and workers under faults and deploys (2 runs). About 35 console pages, with mixed releases and a dead node.
+- The unchanged deploy, a new field and a hotfix after an upgrade from 0.4.0, for about 90 forms of fields, queues and indexes.
+- A lease that ends while its queue cannot be upgraded: the task finished after the revert, without a dead letter.
+- Backups and upgrades in the middle of a job over 50 vats and of a backfill. Dead letters of jobs across the upgrade.
+- 19 migrations by 9 kinds of access; timers that migrate cancels; jobs, tasks, timers and objects that appear during a dry run.
+- 750 values through both TypeScript clients and `vatline test`; imports and `job run --id` across the upgrade; `vatline dev` on data of 0.4.0;
+  `vatline test` with crashes and deploys on 12 seeds; about 65 concurrent programs against 0.4.0.
+
+NOT REACHED
+The Rust client as a library (only through the commands and HTTP), slow links and slow readers, proxies, the console's retry and discard,
+rotation with workers, salvage and --convert, data of 0.1.0 and 0.2.0, tens of thousands of idle vats.
+```
+
+## After the fixes to defaults, relayed checks and entry copies
+
+```text
+LEADS, WORST FIRST (no script)
+- sellIf(new Promise((resolve, reject) => mutex.runExclusive(check).then((isOk) => resolve(isOk), reject))) with async-mutex oversells on all three builds.
+- A single job without any concurrency aborts as a race, also in 0.4.0: limit(check).then((isOk) => isOk && sell()), likewise with async-mutex and p-memoize. The journal names only the form with pMap.
+- A query of an object whose migrate exceeds the CPU limit takes 8.9 s instead of 3.7 s. Three concurrent ones time out instead of getting limit_exceeded.
+- A query of the undocumented Index.getDeclaration worked in 0.4.0 without lists. The refusal does not mention its withdrawal, and the error says to list it in the built-in class Index.
+- The recommended `static queries = [];` has the type never[], so tsc refuses a list in any subclass of that class (TS2417).
+- docs/operations.md:62 says to keep cluster.key "beside the backups"; docs/backup.md now says "apart from the backups".
+- `restore --cluster-key BACKUP/cluster.key`, as existing scripts have it, fails with only "No such file or directory" for a new backup.
+- After 32 s of calls through ten node kills and a clean client.close(), 256 and 670 rows remained for 7 objects. That was across a rolling upgrade. Without one, 97 to 111 remained, and 51 to 71 on 6d5aa8e8. The cause is not traced.
+- Two `static publicMethods` fields in one class are merged, although JavaScript uses the last one.
+- README.md:69 and :109 and docs/known-issues.md still list the fixed bugs of queries and of compiled packages.
+
+RAN WITHOUT A FIND
+- 19 class hierarchies with publicMethods in a package; a pending timer to a method that the list makes private (refused).
+- Upgrades from 0.1.0 to 0.4.0 without lists: refusal, lists, hotfix; first and second deploy on a mixed cluster; vatline dev on data of 0.4.0; vatline init, its test and tsc; the four examples' tests.
+- Backups: default, salvage, both orders of the key options; no key or root token in the files.
+- Calls without a result from the TypeScript client through a rolling upgrade with kills, downgrades and finalize (2 runs, 27,000 calls); calls of the command line; repeats and outcomes after an acknowledgement.
+- Queries and a watch of objects whose migrate throws until a gate opens, with kills and pauses (3 runs, 67,000 queries): no wrong or stale answer, one upgrade each. A hotfix updates the watch.
+- 2,100 generated forms of a check and a sale, compared with 6d5aa8e8: no lost detection other than the reported one.
+- 11 forms with up to 20,000 jobs: no slowdown and no new limit.
+
+NOT REACHED
+- Power loss after a copy (loop devices), S3, archive directories with several users, the Rust and browser clients directly, p-queue, many interleaving inner migrations.
+```
+
+## After the fixes to rollbacks, tasks and derived types
+
+```text
+LEADS, worst first
+1. closing.rs: a node keeps the pending id of an interrupted accept-rollback. If the directory never executes that id, the node should
+   close the cluster again when it returns after `cluster open`. Two attempts (stop, pause) did not show it, probably because the other
+   nodes' running calls still executed the first id. It would need a first request that reached only the absent node.
+2. Regressions of the step check, each seen once; 6d5aa8e8 accepts them, and the named --accept-change works:
+   - Correct upgrades refused as "condition is false" (documented): wrapping an unconditional finished step in `if (fromVersion < 2)`;
+     removing the `break` of a finished case to fall through; replacing an early return by an `if`.
+   - A kept `console.log("m")` in migrate is refused as a repeated step (documented).
+   - `migrate(v) { ... this.a.map(v => fmt(v)) }`: BodyScanner ignores shadowing, so an edit of `if (x < 10)` in fmt counts as a step.
+3. A field initializer `library(getRef(this))` changes its hash with an edit of the class's methods (same cause as unrelated_method_edit_...).
+4. One `create(TaskQueue<A>)` changes to B while the deploy adds a second `create(TaskQueue<A>)`: accepted without --accept-change,
+   contrary to docs/tasks.md. `instantiations` is empty for one call. Close to a known issue. Seen once.
+5. accept-rollback asks for --accept-abandoned-deploy for a deploy of the surviving history if the directory itself waits for the
+   rollback (it says "may have"). Seen once.
+6. `readonly l = 5; c = new Counter(0, { max: this.l })`: an edit of 5 deploys without a version. Possibly intended.
+7. By reading: `vatline dev` on a directory of 0.4.0 keeps the classes of 0.4.0 until someone finalizes it.
+
+NO FIND
+- 0.4.0 -> deploy at version 1 -> finalize -> ordinary deploy, hotfix or revert, with running jobs and leased tasks; mixed nodes;
+  downgrade with indexes and two queues; deploys right after a node lost its disk.
+- About 80 pairs of sources: derived types, Counter bounds, queue inputs, steps, unchanged sources over 0.4.0.
+- Closing: revoked calls, queries and watches in flight during accept-rollback; kill of all nodes after the acceptance; downgrade while
+  closed; backup and restore afterwards. An abandoned deploy is remembered through restarts and a copy.
+- Elections with a later member: old copy, drained voter, one-way cuts, idle vats.
+- stream_load.py on 5 nodes, without and with faults: 43,834 calls, no violation. Without faults one call took 15.7 s on a busy
+  machine; not compared with 6d5aa8e8.
+
+NOT REACHED
+Undone drains; the search for partial transactions beyond one existing script; elections between two histories of 0.4.0; several shards;
+a task enqueued during a dry run; throughput of the retry streams.
+```
