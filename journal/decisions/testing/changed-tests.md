@@ -541,3 +541,6 @@ Every new test has an assertion, and those of the simulator are deterministic. T
 
 Another model then applied every remedy above, as the reviewer wrote it, apart from the comparison for idle vats. The check that only throws got another form, since two such jobs now abort.
 The limit of `wait_for_jobs` was not rerun on seeds 300015 and 930000003, nor was the changed script. Still unchanged are the confirmation of `legacy.rs` and the two tests that can pass vacuously.
+
+**Weaker, and not reviewed:** `hot_purchase_on_30_nodes_has_bounded_cost` allows 21 trips instead of 20, which is what it now measures. The commit that added the trip is not identified.
+The larger grants of spare vats may have changed the placement. Bisect from 6d5aa8e8, and restore the limit if the trip is no cost of a fix.

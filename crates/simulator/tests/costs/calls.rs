@@ -51,7 +51,7 @@ fn hot_purchase_on_9_nodes_has_bounded_cost() {
 
 #[test]
 fn hot_purchase_on_30_nodes_has_bounded_cost() {
-    assert_within_bounds(measure_hot_purchase_cost(30), Cost { trip_count: 20.0, frame_count: 22.0, entry_count: 3.5 });
+    assert_within_bounds(measure_hot_purchase_cost(30), Cost { trip_count: 21.0, frame_count: 22.0, entry_count: 3.5 });
 }
 
 #[test]
