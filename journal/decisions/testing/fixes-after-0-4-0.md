@@ -75,5 +75,6 @@ The log has grown by 14%, probably because [results of `undefined` are stored](.
 - `handlers_starve_sending_calls` and `inbox_backlog_exhausts_memory`, which are scripts of earlier releases, failed on a busy machine, also with 6d5aa8e8. They need a run on an idle one.
 - On saturated or withheld cores, five fault tests of CI failed their checks of availability or liveness, and none of safety. Their clusters refused half of the calls as `overloaded`. No earlier commit ran beside them.
 - `memory::a_query_over_many_vats_is_served_gradually` and `large_messages_of_many_vats_for_one_are_all_handled` each failed once at a load average of 80 or more, and their messages were not kept.
+- The Node.js test "a follower does not continue its backlog after a rollback" failed in one of two concurrent runs on saturated cores. It got `record_expired` for the turns 1002 to 1069, instead of `invalid_request`. That gap is not traced.
 - A dropped design for slow elections left one call unanswered for 128 s in `stream_keeps_its_mirror_on_slow_disks`. That may be a latent bug.
 - Several reports, node values, and fields of bundles, manifests and secrets are written at any cluster version. A real downgrade after a rollback passed with 506da43f.
