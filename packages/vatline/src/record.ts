@@ -435,6 +435,9 @@ export class RecordFollower {
     const { turns, error, lastMissingIndex } = await this.#findPage(backlog, position);
     if (error) throw error;
     if (lastMissingIndex === undefined) return turns;
+    // After a rollback, the sources report the discarded turns of `backlog` as a gap too.
+    await this.#refreshLeaders([backlog]);
+    if ((await this.#verifyPages(new Map([[backlog, []]]))).size === 0) throw describeMissingLeader(backlog.timeline);
     const message =
       `the cursor is older than the record: the turns from index=${position + 1} to ` +
       `last_missing_index=${lastMissingIndex} of timeline=${backlog.timeline} are gone; to continue without them, set its ` +

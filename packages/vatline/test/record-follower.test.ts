@@ -34,9 +34,10 @@ function createFollower(handleRead: Handler, deadNode?: number, pendingTurnCount
       return createReply(NODES.map((id) => ({ member: { id }, state: id === deadNode ? "dead" : "active" })));
     }
     if (directory) return createReply(directory.find_vat_without_majority.nodes.length < 2 ? 1 : null);
-    const state = { leader: 2, turnCount: 1, isPrepared: false, isDeposed: false, lastTurn: "", ...getState() };
+    const state = { leader: 2, turnCount: 1, isPrepared: false, isDeposed: false, isDiverged: false, lastTurn: "", ...getState() };
     const isLeader = node === state.leader;
     if (isLeader && state.isDeposed && (record.verify_positions || record.find_ends?.is_confirmed)) return createRefusal("timeline_unavailable");
+    if (record.verify_positions && state.isDiverged) return createReply(["diverged"]);
     if (record.verify_positions) return createReply([{ valid: formatTurnId(record.verify_positions.checks[0].index) }]);
     if (record.list_epochs) return createReply(isLeader ? EPOCH_ENDS : null);
     if (record.find_ends) {
@@ -111,6 +112,18 @@ test("a deposed leader neither ends the record nor verifies a page", async () =>
     const getState = () => ({ isDeposed: true, turnCount });
     const follower = createFollower(() => createReply({ turns: [TURN] }), 3, 0, getState);
     await assert.rejects(follower.readBatches(0, AbortSignal.timeout(20_000)).next(), { message: /no majority has confirmed a leader/ });
+  }
+});
+
+test("a gap is reported as expired only if the leader still has the backlog's history", async () => {
+  const handleRead = () => createReply({ turns: [], resumes_after: { turn_count: 1 } });
+  const cases = [
+    [{}, "record_expired"],
+    [{ isDiverged: true }, "invalid_request"],
+    [{ isDeposed: true }, "timeline_unavailable"],
+  ] as const;
+  for (const [state, code] of cases) {
+    await assert.rejects(createFollower(handleRead, undefined, 0, () => state).readBatches(0, undefined).next(), { code });
   }
 });
 

@@ -294,7 +294,10 @@ impl RecordFollower {
              timeline={timeline} are gone; to continue without them, set its position to last_missing_index",
             end.turn_count
         );
-        Err(outage.unwrap_or(Error::Refused(Failure::new(ErrorCode::RecordExpired, message))))
+        outage.map_or(Ok(()), Err)?;
+        // After a rollback, the sources report the discarded turns of `backlog` as a gap too.
+        self.verify_cursor(vec![backlog]).await?;
+        Err(Error::Refused(Failure::new(ErrorCode::RecordExpired, message)))
     }
 
     /// Takes an end and a new position for each timeline. Returns the ids of those turns, except where no leader has verified one.

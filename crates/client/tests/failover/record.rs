@@ -15,6 +15,7 @@ use vatline_model::admin::{
     AdminRequest,
     directory::DirectoryRequest,
     record::{RecordPage, RecordRequest, ReplicaProgress, TurnFilter, TurnId},
+    replication::ChainPosition,
 };
 use vatline_model::{TimelineSet, Timestamp};
 
@@ -107,6 +108,28 @@ async fn a_stale_replica_does_not_end_the_search_of_the_archive() {
     let outage = client.find_calls("order", None, TurnFilter::default()).await.unwrap().outage;
     let error = outage.expect("the search has succeeded without the second turn");
     assert!(error.to_string().contains("turn index=2"), "{error}");
+}
+
+/// A node omits the turns of another epoch than the requested one, and reports the start of its next run as the end of a gap.
+#[tokio::test]
+async fn a_gap_is_reported_as_expired_only_if_the_leader_still_has_the_history_of_the_backlog() {
+    let cases = [(json!({"valid": "1-2"}), ErrorCode::RecordExpired), (json!("diverged"), ErrorCode::InvalidRequest)];
+    for (verification, expected) in cases {
+        let cluster = start_cluster_with_deposed_leader(0).await;
+        let mut handle_poll = cluster.state.lock().admin_handler.take().unwrap();
+        cluster.state.lock().admin_handler = Some(Box::new(move |node, request| match request {
+            AdminRequest::Record(RecordRequest::VerifyPositions { .. }) => Ok(json!([verification])),
+            AdminRequest::Record(RecordRequest::Read(_)) => {
+                let resumes_after = Some(ChainPosition { turn_count: 2, ..ChainPosition::default() });
+                Ok(json!(RecordPage { next_index: 2, resumes_after, ..RecordPage::default() }))
+            }
+            request => handle_poll(node, request),
+        }));
+        let cursor = serde_json::from_value(json!({"positions": {"1": 1}, "epochs": {"1": "1-2"}})).unwrap();
+        let mut follower = cluster.create_client().follow_record(cursor, None);
+        let error = follower.read_turns(1, Duration::from_secs(60)).await.unwrap_err();
+        assert_eq!(error.code(), expected, "{error}");
+    }
 }
 
 #[tokio::test]
