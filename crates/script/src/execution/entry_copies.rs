@@ -6,7 +6,8 @@
 //! Each `set` has one **source** among the copies since the previous `set`, and the others must be unchanged. The source is
 //! the value itself if that is a copy. Otherwise it is the only changed copy, if the value is a spread of it with all its
 //! changes, or else the last copy. An object that spreads an earlier read of the entry, and not the last copy, must have all
-//! changes of that one. The source of a new value is no longer checked, because the application can convert or consume it.
+//! changes of that one. Such an array has no source if it lacks an insertion into the last copy that nothing has read.
+//! The source of a new value is no longer checked, because the application can convert or consume it.
 
 use std::{
     cell::RefCell,
@@ -189,17 +190,28 @@ impl Runner<'_> {
             }
         }
         let mut last = if is_new { others.pop() } else { None };
-        // A value that was only passed to `set` can be a template. An array can append what it has taken from the last copy.
+        // A value that was only passed to `set` can be a template.
         let is_spread_read = |copy: &Rc<EntryCopy>| {
             value.is_spread_of(copy.lineage_id) == Some(true) && copy.read_key.as_ref() == Some(key)
         };
-        if let Some(last) = &last
+        let is_array = matches!(value.get_kind(), Kind::Array);
+        let mut replace_copy = |copy: Rc<EntryCopy>| {
+            let cell = copy.baseline.borrow().cell.clone();
+            self.set_baseline(&copy, cell, entry.writes.len());
+            replaced_identities.insert(copy.value.get_identity());
+            entry.replaced.push(copy);
+        };
+        // An array can append what it has taken or computed from the last copy, but only after a read of it.
+        if let Some(copy) = &last
             && others.iter().any(is_spread_read)
-            && !matches!(value.get_kind(), Kind::Array)
-            && value.is_spread_of(last.lineage_id) == Some(false)
-            && !last.is_stored(&self.encode_copy(last)?, stored)
+            && (!is_array || copy.value.has_unread_insertion())
+            && value.is_spread_of(copy.lineage_id) == Some(false)
+            && !copy.is_stored(&self.encode_copy(copy)?, stored)
         {
-            return Err(self.fail_on_lost_change(key, last));
+            if !is_array {
+                return Err(self.fail_on_lost_change(key, copy));
+            }
+            last.take().into_iter().for_each(&mut replace_copy);
         }
         for copy in others {
             let cell = self.encode_copy(&copy)?;
@@ -215,10 +227,7 @@ impl Runner<'_> {
             } else {
                 return Err(self.fail_on_lost_change(key, &copy));
             };
-            let cell = replaced.baseline.borrow().cell.clone();
-            self.set_baseline(&replaced, cell, entry.writes.len());
-            replaced_identities.insert(replaced.value.get_identity());
-            entry.replaced.push(replaced);
+            replace_copy(replaced);
         }
         Ok(())
     }

@@ -1,4 +1,4 @@
-//! The interface of `patches/lineage.patch`.
+//! The interface of `patches/lineage.patch` and `patches/written-elements.patch`.
 
 use rquickjs_sys as qjs;
 
@@ -9,6 +9,7 @@ const LINEAGE_OVERFLOW: u32 = u32::MAX;
 unsafe extern "C" {
     fn JS_AssignLineageId(context: *mut qjs::JSContext, value: qjs::JSValue) -> u32;
     fn JS_GetLineage(value: qjs::JSValue, capacity: *mut u32) -> *const u32;
+    fn JS_HasUnreadInsertion(value: qjs::JSValue) -> bool;
 }
 
 /// Identifies an object to the values that spreads or `Object.assign` make from it. It is 0 for an object that has no lineage.
@@ -24,6 +25,13 @@ impl Context {
 }
 
 impl Value {
+    /// Returns whether this is an array with a lineage that nothing has read since its first `push` or `unshift`.
+    /// Encoding it is a read.
+    pub fn has_unread_insertion(&self) -> bool {
+        // SAFETY: the value is live.
+        unsafe { JS_HasUnreadInsertion(self.as_raw()) }
+    }
+
     /// Returns whether this value was made from the object `id`, or `None` if it has too many sources to tell.
     pub fn is_spread_of(&self, LineageId(id): LineageId) -> Option<bool> {
         let mut capacity = 0;

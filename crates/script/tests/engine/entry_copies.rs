@@ -12,6 +12,7 @@ fn run_body(body: &str) -> Result<vatline_value::Value, vatline_model::Failure> 
            constructor() {{ super(); this.map.set(1, {{ count: 0, ratio: NaN, tags: [], sale: {{ isPaid: false }} }}); }}
            async increment() {{ const entry = await this.map.get(1); this.map.set(1, {{ ...entry, count: entry.count + 1 }}); }}
            async incrementAndFail() {{ await this.increment(); this.map.delete(1); throw new Error(); }}
+           countElements(list) {{ return list.length; }}
            async run() {{ const {{ map }} = this, copy = await map.get(1); {body} }}
          }}"
     ));
@@ -155,6 +156,92 @@ fn a_changed_earlier_copy_is_the_source_of_each_kind_of_spread() {
     }
 }
 
+/// Runs `body`, in which `first` and `last` are two copies of the entry 2, which is `[1, 2]`.
+fn run_with_array_copies(body: &str) -> Result<vatline_value::Value, vatline_model::Failure> {
+    run_body(&format!("map.set(2, [1, 2]); const first = await map.get(2), last = await map.get(2); {body}"))
+}
+
+#[test]
+fn an_unread_insertion_into_the_last_copy_is_lost_to_an_array_from_an_earlier_one() {
+    for insertion in [
+        "last.push(3);",
+        "last.unshift(3);",
+        "last.push(...[3, 4]);",
+        "if (!last.includes(3)) last.push(3);",
+        "for (const element of [3, 4]) { last.push(element); last.unshift(element); }",
+        "((list) => { list.push({ rank: 1 }); })(last);",
+        "await (async () => { await null; last.push(1); })();",
+    ] {
+        for writes in [
+            "map.set(2, [...first, 9]);",
+            "map.set(2, [9, ...first]); return last;",
+            "map.set(2, [...first]); map.set(2, [...await map.get(2), 9]);",
+        ] {
+            let result = run_with_array_copies(&format!("{insertion} {writes}"));
+            expect_failure(result, ErrorCode::InvalidValue, "Root.map[2]: a copy of this entry was changed");
+        }
+    }
+}
+
+#[test]
+fn an_array_can_derive_from_an_insertion_into_the_last_copy() {
+    for read in [
+        "last.length",
+        "last[2] * 2",
+        "last['2'] * 2",
+        "last.at(-1) * 2",
+        "last.pop() * 2",
+        "last.shift()",
+        "last.reverse()[0] * 2",
+        "last.splice(2).join()",
+        "last.reduce((sum, element) => sum + element)",
+        "last.includes(3)",
+        "last.push(4)",
+        "last.unshift(4)",
+        "2 in last",
+        "`${last}`",
+        "JSON.stringify(last)",
+        "structuredClone(last)",
+        "last",
+        "[...last]",
+        "{ ...last }",
+        "[].concat(last)",
+        "[last].flat()",
+        "Array.from(last)",
+        "new Set(last).size",
+        "new Uint8Array(last)",
+        "Math.max(...last) * 2",
+        "Math.max.apply(null, last) * 2",
+        "Object.values(last)",
+        "Object.keys(last)",
+        "Object.create(last).length",
+        "Object.getOwnPropertyDescriptor(last, 2).value * 2",
+        "(([, , element]) => element * 2)(last)",
+        "(() => { let sum = 0; for (const element of last) sum += element; return sum; })()",
+        "(() => { let keys = ''; for (const key in last) keys += key; return keys; })()",
+        "await getRef(this).countElements(last)",
+    ] {
+        for suffix in ["", "last.push(5);"] {
+            let body = format!("last.push(3); const value = {read}; {suffix} map.set(2, [...first, value]);");
+            run_with_array_copies(&body).unwrap();
+        }
+    }
+    for body in [
+        "map.set(2, [...first, last.push(9)]);",
+        "map.set(2, [...first, last.pop()]);",
+        "last.push(3); map.set(2, [...first, 3, 4]);",
+        "last.push(3); map.set(2, [...first, ...last]);",
+        "last.push(3); map.set(2, []);",
+        "last.push(); map.set(2, [...first, 9]);",
+        "last.push(3); map.set(2, [...first]); map.set(2, last);",
+        "last.push(3); map.set(2, [...first]); map.set(3, last);",
+        "last.push(3); map.set(2, [...first]); map.set(2, last.toReversed());",
+        "last.push(3); map.set(2, [...first]); map.delete(2);",
+    ] {
+        run_with_array_copies(body).unwrap();
+    }
+}
+
 /// Each pair has a forgotten `set`, and a correct program with the same stored values and the same changes of copies.
 #[test]
 fn known_issue_a_change_that_its_value_does_not_reveal_commits() {
@@ -167,6 +254,12 @@ fn known_issue_a_change_that_its_value_does_not_reveal_commits() {
         (
             "map.set(2, [1, 2]); const first = await map.get(2); (await map.get(2)).pop(); map.set(2, [...first, 2]);",
             "map.set(2, [1, 2]); const first = await map.get(2); map.set(2, [...first, (await map.get(2)).pop()]);",
+        ),
+        (
+            "map.set(2, [1]); const first = await map.get(2), last = await map.get(2); last.push(5);
+             if (last.length > 9) throw new Error(); map.set(2, [...first, 2]);",
+            "map.set(2, [1]); const first = await map.get(2), last = await map.get(2); last.push(5);
+             map.set(2, [...first, last.length]);",
         ),
     ] {
         run_body(correct_body).unwrap();
