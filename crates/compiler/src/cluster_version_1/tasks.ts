@@ -1,4 +1,5 @@
-// The source of release 0.4.0, which a deploy uses at cluster version 1. It must not change.
+// The source of release 0.4.0, which a deploy uses at cluster version 1. Its fields, callable methods and messages must not change.
+// Its private methods have `#` names, because the types of the current class do not keep a subclass from overriding them.
 
 // The module "vatline/tasks". The compiler adds this source to each application that imports it.
 //
@@ -62,15 +63,15 @@ export class TaskQueue<Input = unknown, Output = unknown> extends Persistent {
   /** Returns the id of the task, which exists only if the transaction commits. The id is also its idempotency key. */
   enqueueTask(input: Input, options: TaskOptions = {}): string {
     const [id, { replyTo, replyMethod = "handleTaskOutcome", timeoutMs }] = [crypto.randomUUID(), options];
-    const timeoutTimer = timeoutMs === undefined ? undefined : sendLater(this.getSelf(), timeoutMs).reportTimeout(id);
-    this.delayTasks([{ id, input, attempt: 0, replyTo, replyMethod, timeoutTimer, waitId: undefined }], 1);
+    const timeoutTimer = timeoutMs === undefined ? undefined : sendLater(this.#getSelf(), timeoutMs).reportTimeout(id);
+    this.#delayTasks([{ id, input, attempt: 0, replyTo, replyMethod, timeoutTimer, waitId: undefined }], 1);
     return id;
   }
 
   /** Deletes a task without an outcome. Returns false if a worker has ever claimed it, because it may then have an effect. */
   async cancelTask(id: string): Promise<boolean> {
     const task = await this.tasks.get(id);
-    if (task?.attempt === 0) await this.deleteTask(task);
+    if (task?.attempt === 0) await this.#deleteTask(task);
     return task?.attempt === 0;
   }
 
@@ -81,7 +82,7 @@ export class TaskQueue<Input = unknown, Output = unknown> extends Persistent {
 
   /** Returns a facet for `consumeTasks`. It cannot enqueue or cancel a task. */
   createWorkerFacet(): Promise<Ref<TaskQueue<Input, Output>>> {
-    return facet(this.getSelf(), ["getReadyPosition", "claimTasks", "renewLeases", "reportTasks"]);
+    return facet(this.#getSelf(), ["getReadyPosition", "claimTasks", "renewLeases", "reportTasks"]);
   }
 
   revokeWorkerFacet(workerFacet: Ref): Promise<void> {
@@ -98,8 +99,8 @@ export class TaskQueue<Input = unknown, Output = unknown> extends Persistent {
     const entries = await this.readyIds.scan({ start: this.readyStart, limit: Math.min(maxCount, MAX_BATCH_SIZE) });
     for (const [position] of entries) this.readyIds.delete(position);
     this.readyStart += entries.length;
-    const tasks = (await this.loadTasks(entries.map(([, id]) => id))).map((task) => ({ ...task, attempt: task.attempt + 1 }));
-    this.delayTasks(tasks, Math.min(leaseMs, MAX_LEASE_MS));
+    const tasks = (await this.#loadTasks(entries.map(([, id]) => id))).map((task) => ({ ...task, attempt: task.attempt + 1 }));
+    this.#delayTasks(tasks, Math.min(leaseMs, MAX_LEASE_MS));
     const hasMore = entries.length === Math.min(maxCount, MAX_BATCH_SIZE);
     return { tasks: tasks.map(({ id, input, attempt }) => ({ id, input, attempt })), hasMore };
   }
@@ -107,8 +108,8 @@ export class TaskQueue<Input = unknown, Output = unknown> extends Persistent {
   /** For workers. Returns the ids whose leases had not ended. */
   async renewLeases(leases: { id: string; attempt: number }[], leaseMs: number): Promise<string[]> {
     const attempts = new Map(leases.map(({ id, attempt }) => [id, attempt]));
-    const tasks = (await this.loadTasks([...attempts.keys()])).filter((task) => isLeased(task, attempts.get(task.id)));
-    this.delayTasks(tasks, Math.min(leaseMs, MAX_LEASE_MS));
+    const tasks = (await this.#loadTasks([...attempts.keys()])).filter((task) => isLeased(task, attempts.get(task.id)));
+    this.#delayTasks(tasks, Math.min(leaseMs, MAX_LEASE_MS));
     return tasks.map(({ id }) => id);
   }
 
@@ -117,18 +118,18 @@ export class TaskQueue<Input = unknown, Output = unknown> extends Persistent {
     for (const { id, attempt, outcome } of reports) {
       const task = await this.tasks.get(id);
       if (task && outcome.status !== "unknown") {
-        await this.deleteTask(task);
+        await this.#deleteTask(task);
         sendOutcome(task, outcome);
       } else if (task && isLeased(task, attempt)) {
         const delayMs = Math.min(MIN_RETRY_DELAY_MS * 2 ** attempt, MAX_RETRY_DELAY_MS);
-        this.delayTasks([task], (delayMs * (1 + Math.random())) / 2);
+        this.#delayTasks([task], (delayMs * (1 + Math.random())) / 2);
       }
     }
   }
 
   /** For the queue's own timers. */
   async endWait(ids: string[], waitId: number): Promise<void> {
-    for (const task of await this.loadTasks(ids)) {
+    for (const task of await this.#loadTasks(ids)) {
       if (task.waitId !== waitId) continue;
       this.tasks.set(task.id, { ...task, waitId: undefined });
       this.readyIds.set(this.readyEnd++, task.id);
@@ -141,24 +142,24 @@ export class TaskQueue<Input = unknown, Output = unknown> extends Persistent {
     if (task) sendOutcome(task, { status: "unknown" });
   }
 
-  private getSelf(): Ref<TaskQueue<Input, Output>> {
+  #getSelf(): Ref<TaskQueue<Input, Output>> {
     return getRef<TaskQueue<Input, Output>>(this);
   }
 
   /** Omits the tasks that have finished. */
-  private async loadTasks(ids: string[]): Promise<Task<Input>[]> {
+  async #loadTasks(ids: string[]): Promise<Task<Input>[]> {
     return (await Promise.all(ids.map((id) => this.tasks.get(id)))).filter((task) => task !== undefined);
   }
 
-  private delayTasks(tasks: Task<Input>[], delayMs: number): void {
+  #delayTasks(tasks: Task<Input>[], delayMs: number): void {
     if (tasks.length === 0) return;
     const [ids, waitId] = [tasks.map(({ id }) => id), Math.random()];
     for (const task of tasks) this.tasks.set(task.id, { ...task, waitId });
     // Unlike a message, a timer locks no channel.
-    send(this.getSelf(), { delayMs: Math.max(delayMs, 1) }).endWait(ids, waitId);
+    send(this.#getSelf(), { delayMs: Math.max(delayMs, 1) }).endWait(ids, waitId);
   }
 
-  private async deleteTask({ id, timeoutTimer }: Task<Input>): Promise<void> {
+  async #deleteTask({ id, timeoutTimer }: Task<Input>): Promise<void> {
     this.tasks.delete(id);
     if (timeoutTimer !== undefined) await cancelTimer(timeoutTimer);
   }

@@ -1,6 +1,7 @@
 //! Task queues across deploys, and in concurrent async functions.
 
-use vatline_model::{ErrorCode, Reference};
+use vatline_bundle::DeployMode;
+use vatline_model::{ClusterVersion, ErrorCode, Reference, admin::directory::Application};
 use vatline_value::Value;
 
 use crate::{backfills::describe_bundle, cluster::*, harness::*};
@@ -91,7 +92,7 @@ fn a_stored_input_that_no_claim_can_return_leaves_a_dead_letter() {
     for module in &mut bundle.modules {
         module.code = module.code.replace("throw new RangeError(DEPTH_MESSAGE)", "{}");
     }
-    let plan = harness.plan_deploy(&describe_bundle(&bundle), vatline_bundle::DeployMode::Ordinary, &[]);
+    let plan = harness.plan_deploy(&describe_bundle(&bundle), DeployMode::Ordinary, &[]);
     harness.install_application(plan.unwrap().application);
     let queue = harness.call_for_reference("createQueue", &[]);
     let input = parse_json(&format!("{}{}", "[".repeat(99), "]".repeat(99)));
@@ -122,4 +123,33 @@ fn a_change_of_one_input_needs_a_confirmation_although_another_queue_keeps_its_t
     }
     cluster.accepted_changes = vec!["TaskQueue.tasks".into()];
     cluster.deploy(&format_queues(&["{ address: string }", user, "number"]));
+}
+
+/// Compiles a root with `members` and a `MailQueue` with `queue_members`, with the queue's class of `cluster_version`.
+fn build_queue_application(members: &str, queue_members: &str, cluster_version: ClusterVersion) -> Application {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("app.ts");
+    let source = format!(
+        "import {{ Persistent, create, getRef, type Ref }} from 'vatline';
+         import {{ TaskQueue }} from 'vatline/tasks';
+         export class MailQueue extends TaskQueue<string, string> {{ {queue_members} }}
+         export default class Root extends Persistent {{ createQueue() {{ return create(MailQueue, []); }} {members} }}"
+    );
+    std::fs::write(&path, source).unwrap();
+    describe_bundle(&vatline_compiler::compile_file_for_cluster(&path, cluster_version).unwrap())
+}
+
+#[test]
+fn a_subclass_replaces_no_private_method_of_the_queue_of_cluster_version_1() {
+    let methods = ["deleteTask", "delayTasks", "loadTasks", "getSelf"].map(|name| format!("{name}() {{ throw 1; }}"));
+    let mut harness = Harness::new("export default class Root extends Persistent {}");
+    let application = build_queue_application("", &methods.concat(), ClusterVersion::FIRST);
+    let plan = harness.plan_deploy(&application, DeployMode::Ordinary, &[]);
+    harness.install_application(plan.unwrap().application);
+    let queue = harness.call_for_reference("createQueue", &[]);
+    harness.call_on(queue, "enqueueTask", &[parse_json(r#""mail""#)]).unwrap();
+
+    let mut cluster = Cluster { harness, accepted_changes: Vec::new() };
+    assert_eq!(run_tasks(&mut cluster, queue), ["mail"]);
+    expect_json(cluster.harness.call_on(queue, "getTaskCount", &[]), "0");
 }
