@@ -3,27 +3,46 @@
 //! A plan compares their text, and evaluates comparisons of `fromVersion` with numbers. The compiler has removed the types,
 //! the comments and the formatting.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    rc::Rc,
+};
 
 use oxc::{
     allocator::Allocator,
     ast::ast::*,
     ast_visit::{Visit, walk},
-    parser::Parser,
-    span::{GetSpan, SourceType, Span},
-    syntax::{identifier::is_identifier_part, scope::ScopeFlags},
+    span::{GetSpan, Span},
+    syntax::identifier::is_identifier_part,
 };
 
-use super::version_conditions::VersionCondition;
+use super::{
+    migrate_functions::{FunctionTable, NamedFunction, VersionCall},
+    step_parts::{PartCollector, StepPart, get_loop_body},
+    version_conditions::VersionCondition,
+};
 use crate::{BASE_MIGRATION_PROPERTY, Bundle};
 
-/// By the name of the class that declares the method.
-pub(super) type MigrateMethods = BTreeMap<String, MigrateMethod>;
+/// The methods of a bundle, as they run on the objects of `class_name`, whose overrides they can call.
+#[derive(Clone, Default)]
+pub(super) struct MigrateMethods {
+    /// By the name of the object's class, and then by that of the class that declares the method.
+    table: Rc<BTreeMap<String, BTreeMap<String, MigrateMethod>>>,
+    pub class_name: String,
+}
+
+impl MigrateMethods {
+    pub fn get(&self, declaring_class: &str) -> Option<&MigrateMethod> {
+        [&self.class_name, declaring_class].into_iter().find_map(|name| self.table.get(name)?.get(declaring_class))
+    }
+}
 
 pub(super) struct MigrateMethod {
     /// Those at the top level, except calls of `super.migrate`. Each case of a `switch` counts as one. They include
-    /// those of the functions and methods of its module to which it passes `fromVersion`.
+    /// those of the functions and methods to which it passes `fromVersion`.
     pub statements: Vec<MigrateStatement>,
+    /// The same code, split at each test of `fromVersion`.
+    pub parts: Vec<StepPart>,
     pub calls_super: bool,
 }
 
@@ -56,114 +75,58 @@ impl MigrateMethod {
 }
 
 pub(super) fn read_migrate_methods(bundle: &Bundle) -> MigrateMethods {
-    let mut methods = MigrateMethods::new();
-    for (index, module) in bundle.modules.iter().enumerate() {
-        let classes = bundle.classes.iter().filter(|class| class.module_index as usize == index);
-        let class_names = Vec::from_iter(classes.map(|class| &*class.name));
-        if !class_names.is_empty() && module.code.contains("migrate") {
-            let allocator = Allocator::default();
-            let program = Parser::new(&allocator, &module.code, SourceType::mjs()).parse().program;
-            let mut collector = FunctionCollector { class_name: "", functions: Vec::new() };
-            collector.visit_program(&program);
-            for function in &collector.functions {
-                if function.name == "migrate" && class_names.contains(&function.class_name) {
-                    let method = read_method(&module.code, function, &collector.functions);
-                    methods.insert(function.class_name.into(), method);
-                }
+    if !bundle.modules.iter().any(|module| module.code.contains("migrate")) {
+        return MigrateMethods::default();
+    }
+    let allocator = Allocator::default();
+    let functions = FunctionTable::parse_bundle(&allocator, bundle);
+    let table = bundle.classes.iter().map(|class| {
+        let ancestry = std::iter::successors(Some(class), |class| bundle.get_class(class.parent?));
+        let lineage = Vec::from_iter(ancestry.map(|class| &*class.name));
+        let methods = (0..lineage.len())
+            .filter_map(|index| Some((lineage[index].to_owned(), read_method(&functions, &lineage, index)?)));
+        (class.name.clone(), methods.collect())
+    });
+    MigrateMethods { table: Rc::new(table.collect()), class_name: String::new() }
+}
+
+/// Reads the `migrate` of the class at `owner_index` in `lineage`, which is the class of an object and then its ancestors.
+fn read_method(table: &FunctionTable, lineage: &[&str], owner_index: usize) -> Option<MigrateMethod> {
+    let migrate = table.find_migrate(lineage[owner_index])?;
+    let version_initializer = table.find_version_initializer(&lineage[owner_index..]);
+    let (mut method, calls) = read_function(migrate, 0, lineage, version_initializer);
+    let (mut callers, mut visited_calls) = (vec![(migrate, calls)], BTreeSet::new());
+    while let Some((caller, calls)) = callers.pop() {
+        for call in calls.iter().filter(|call| call.name != "migrate") {
+            let indexes = table.list_callees(caller, call, lineage).into_iter();
+            for index in indexes.filter(|&index| visited_calls.insert((index, call.argument_index))) {
+                let callee = &table.functions[index];
+                let (MigrateMethod { mut statements, parts, .. }, further_calls) =
+                    read_function(callee, call.argument_index, lineage, version_initializer);
+                // The others are ordinary code, such as a log line or a function that other methods call too.
+                statements.retain(|statement| statement.condition.count_comparisons() > 0);
+                method.statements.extend(statements);
+                method.parts.extend(parts);
+                callers.push((callee, further_calls));
             }
         }
     }
-    methods
-}
-
-/// A top-level function, or a method. Its `class_name` is empty unless it is an instance method.
-struct NamedFunction<'a> {
-    class_name: &'a str,
-    name: String,
-    parameters: &'a FormalParameters<'a>,
-    statements: &'a [Statement<'a>],
-}
-
-struct FunctionCollector<'a> {
-    class_name: &'a str,
-    functions: Vec<NamedFunction<'a>>,
-}
-
-impl<'a> FunctionCollector<'a> {
-    fn add_function(
-        &mut self,
-        name: Option<String>,
-        parameters: &FormalParameters<'a>,
-        body: Option<&FunctionBody<'a>>,
-    ) {
-        let Some((name, body)) = name.zip(body) else { return };
-        let (parameters, statements) = (self.alloc(parameters), &self.alloc(body).statements[..]);
-        self.functions.push(NamedFunction { class_name: self.class_name, name, parameters, statements });
-    }
-}
-
-impl<'a> Visit<'a> for FunctionCollector<'a> {
-    fn visit_function_body(&mut self, _: &FunctionBody<'a>) {}
-
-    fn visit_function(&mut self, function: &Function<'a>, _: ScopeFlags) {
-        self.add_function(function.name().map(|name| name.to_string()), &function.params, function.body.as_deref());
-    }
-
-    fn visit_variable_declarator(&mut self, declarator: &VariableDeclarator<'a>) {
-        let name = declarator.id.get_identifier_name().map(|name| name.to_string());
-        match &declarator.init {
-            Some(Expression::ArrowFunctionExpression(arrow)) => {
-                self.add_function(name, &arrow.params, arrow.get_function_body())
-            }
-            _ => walk::walk_variable_declarator(self, declarator),
-        }
-    }
-
-    fn visit_class(&mut self, class: &Class<'a>) {
-        let Some(id) = &class.id else { return };
-        for element in &class.body.body {
-            let ClassElement::MethodDefinition(method) = element else { continue };
-            self.class_name = if method.r#static { "" } else { id.name.as_str() };
-            self.add_function(method.key.name().map(Into::into), &method.value.params, method.value.body.as_deref());
-        }
-        self.class_name = "";
-    }
-}
-
-fn read_method(code: &str, migrate: &NamedFunction, functions: &[NamedFunction]) -> MigrateMethod {
-    let (mut method, mut calls) = read_function(code, migrate, 0);
-    let mut visited_calls = BTreeSet::new();
-    while let Some((name, parameter_index)) = calls.pop() {
-        if name == "migrate" || !visited_calls.insert((name.clone(), parameter_index)) {
-            continue;
-        }
-        let mut callees = Vec::from_iter(functions.iter().filter(|function| function.name == name));
-        if callees.iter().any(|callee| callee.class_name == migrate.class_name) {
-            callees.retain(|callee| callee.class_name == migrate.class_name);
-        }
-        for callee in callees {
-            let (MigrateMethod { statements, .. }, further_calls) = read_function(code, callee, parameter_index);
-            // The others are ordinary code, such as a log line or a function that other methods call too.
-            method.statements.extend(statements.into_iter().filter(|statement| statement.condition.has_comparison()));
-            calls.extend(further_calls);
-        }
-    }
-    method
+    Some(method)
 }
 
 /// Reads a function whose parameter at `parameter_index` is `fromVersion`. Also returns [`BodyScanner::calls`].
 fn read_function(
-    code: &str,
     function: &NamedFunction,
     parameter_index: usize,
-) -> (MigrateMethod, Vec<(String, usize)>) {
+    lineage: &[&str],
+    version_initializer: Option<&str>,
+) -> (MigrateMethod, Vec<VersionCall>) {
     let parameter = function.parameters.items.get(parameter_index).and_then(|item| item.pattern.get_identifier_name());
-    let parameter_name = parameter.map_or("", |name| name.as_str());
+    let (code, parameter_name) = (&*function.module.code, parameter.map_or("", |name| name.as_str()));
     let mut scanner = BodyScanner { parameter_name, ..Default::default() };
     // `reachability` is the condition under which no earlier statement has returned.
     let (mut statements, mut reachability, mut follows_return) = (Vec::new(), VersionCondition::Unknown, false);
     for statement in function.statements {
-        scanner.has_return = false;
         scanner.visit_statement(statement);
         let parts = match statement {
             Statement::SwitchStatement(switch) => {
@@ -186,27 +149,32 @@ fn read_function(
             });
         }
         reachability = reachability.and(VersionCondition::from_early_return(statement, parameter_name));
-        follows_return |= scanner.has_return && scanner.uses_parameter(statement.span());
+        follows_return |= scanner.has_return(statement.span()) && scanner.uses_parameter(statement.span());
     }
-    statements.retain(|statement| {
-        let suffix = statement.text.trim_start_matches("await").strip_prefix("super.migrate");
-        suffix.is_none_or(|suffix| suffix.starts_with(is_identifier_part))
-    });
-    (MigrateMethod { statements, calls_super: scanner.calls_super }, scanner.calls)
+    statements.retain(|statement| !is_super_call(&statement.text));
+    let collector = PartCollector { code, scanner: &scanner, lineage, version_initializer };
+    let parts = collector.list_parts(function.statements, function.name == "migrate");
+    (MigrateMethod { statements, parts, calls_super: scanner.calls_super }, scanner.calls)
+}
+
+fn is_super_call(text: &str) -> bool {
+    let suffix = text.trim_start_matches("await").strip_prefix("super.migrate");
+    suffix.is_some_and(|suffix| !suffix.starts_with(is_identifier_part))
 }
 
 #[derive(Default)]
-struct BodyScanner<'b> {
-    parameter_name: &'b str,
+pub(super) struct BodyScanner<'b> {
+    pub parameter_name: &'b str,
     parameter_uses: Vec<Span>,
     /// The variables whose initializers use the parameter.
     derived_names: Vec<String>,
     /// What replaces each span in the text, in ascending order. It omits the code that disables a `super.migrate`, which
     /// depends on the base classes and on the release.
     replacements: Vec<(Span, &'static str)>,
-    has_return: bool,
-    /// The name of each function that gets the parameter, with the index of that argument.
-    calls: Vec<(String, usize)>,
+    return_spans: Vec<Span>,
+    /// The expressions of the expression statements that contain no other.
+    effect_spans: Vec<Span>,
+    calls: Vec<VersionCall>,
     /// Strings, regular expressions and the text of templates, in ascending order.
     literal_spans: Vec<Span>,
     calls_super: bool,
@@ -214,7 +182,7 @@ struct BodyScanner<'b> {
 
 impl BodyScanner<'_> {
     /// Joins the visited code at `spans`.
-    fn read_text(&self, code: &str, spans: &[Span]) -> String {
+    pub fn read_text(&self, code: &str, spans: &[Span]) -> String {
         let mut parts = Vec::new();
         for span in spans {
             let mut start = span.start;
@@ -235,8 +203,29 @@ impl BodyScanner<'_> {
         text
     }
 
-    fn uses_parameter(&self, span: Span) -> bool {
-        self.parameter_uses.iter().any(|&other| span.contains_inclusive(other))
+    /// Returns the text of the innermost expression statements in `statement`, or else of the call that it returns.
+    pub fn list_effects(&self, code: &str, statement: &Statement) -> Vec<String> {
+        let spans = self.effect_spans.iter().copied().filter(|&span| statement.span().contains_inclusive(span));
+        let mut spans = Vec::from_iter(spans);
+        if let (Statement::ReturnStatement(exit), []) = (statement, &spans[..]) {
+            let value = exit.argument.as_ref();
+            let call =
+                value.filter(|value| matches!(value, Expression::CallExpression(_) | Expression::AwaitExpression(_)));
+            spans.extend(call.map(GetSpan::span));
+        }
+        spans.into_iter().map(|span| self.read_text(code, &[span])).filter(|text| !is_super_call(text)).collect()
+    }
+
+    pub fn count_parameter_uses(&self, span: Span) -> usize {
+        self.parameter_uses.iter().filter(|&&other| span.contains_inclusive(other)).count()
+    }
+
+    pub fn uses_parameter(&self, span: Span) -> bool {
+        self.count_parameter_uses(span) > 0
+    }
+
+    pub fn has_return(&self, span: Span) -> bool {
+        self.return_spans.iter().any(|&other| span.contains_inclusive(other))
     }
 
     fn is_in_literal(&self, position: u32) -> bool {
@@ -262,14 +251,10 @@ impl<'a> Visit<'a> for BodyScanner<'_> {
     }
 
     fn visit_statement(&mut self, statement: &Statement<'a>) {
-        self.has_return |= matches!(statement, Statement::ReturnStatement(_));
+        self.return_spans.extend(matches!(statement, Statement::ReturnStatement(_)).then(|| statement.span()));
         let bodies = match statement {
             Statement::IfStatement(branch) => [Some(&branch.consequent), branch.alternate.as_ref()],
-            Statement::ForStatement(repetition) => [Some(&repetition.body), None],
-            Statement::ForInStatement(repetition) => [Some(&repetition.body), None],
-            Statement::ForOfStatement(repetition) => [Some(&repetition.body), None],
-            Statement::WhileStatement(repetition) => [Some(&repetition.body), None],
-            _ => [None, None],
+            _ => [get_loop_body(statement), None],
         };
         for body in bodies.into_iter().flatten().filter(|body| !matches!(body, Statement::BlockStatement(_))) {
             self.replacements.extend([(Span::empty(body.span().start), "{"), (Span::empty(body.span().end), "}")]);
@@ -278,14 +263,16 @@ impl<'a> Visit<'a> for BodyScanner<'_> {
         self.replacements.sort_by_key(|(span, _)| (span.start, span.end));
     }
 
+    fn visit_expression_statement(&mut self, statement: &ExpressionStatement<'a>) {
+        let effect_count = self.effect_spans.len();
+        walk::walk_expression_statement(self, statement);
+        if self.effect_spans.len() == effect_count {
+            self.effect_spans.push(statement.expression.span());
+        }
+    }
+
     fn visit_call_expression(&mut self, call: &CallExpression<'a>) {
-        let name = match &call.callee {
-            Expression::PrivateFieldExpression(access) => Some(access.field.name.as_str()),
-            _ => call.callee_name(),
-        };
-        let mut values = call.arguments.iter().map(Argument::as_expression);
-        let index = values.position(|value| value.is_some_and(|value| value.is_specific_id(self.parameter_name)));
-        self.calls.extend(name.map(String::from).zip(index));
+        self.calls.extend(VersionCall::new(call, self.parameter_name));
         walk::walk_call_expression(self, call);
     }
 

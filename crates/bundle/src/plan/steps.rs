@@ -10,10 +10,12 @@ use super::{
     fields::{FieldDifferences, StoredFields},
     format_acceptance,
     migrate_methods::{MigrateMethod, MigrateMethods, MigrateStatement, read_migrate_methods},
+    step_parts::repeats_step,
     versions::VersionDifferences,
 };
 use crate::{Bundle, Precision, Source, schema::find_version};
 
+#[derive(Clone)]
 pub(super) struct StepChecker<'a> {
     request: DeployRequest<'a>,
     active_methods: MigrateMethods,
@@ -43,7 +45,7 @@ impl<'a> Execution<'a> {
         for step_index in (0..class.lineage.len()).filter(|&index| step_owners.contains(&class.lineage[index].name)) {
             let mut disabled_caller = None;
             for (index, VersionOwner { name, .. }) in class.lineage[..=step_index].iter().enumerate().rev() {
-                let Some(method) = methods.get(*name) else { continue };
+                let Some(method) = methods.get(name) else { continue };
                 match disabled_caller {
                     Some(caller) => execution.disabled_calls.push((caller, *name)),
                     None => {
@@ -59,7 +61,9 @@ impl<'a> Execution<'a> {
             }
         }
         let Self { methods: run_methods, disabled_calls, .. } = &mut execution;
-        disabled_calls.retain(|&(_, name)| !run_methods.contains_key(name) && !methods[name].statements.is_empty());
+        disabled_calls.retain(|&(_, name)| {
+            !run_methods.contains_key(name) && methods.get(name).is_some_and(|method| !method.statements.is_empty())
+        });
         execution
     }
 }
@@ -85,6 +89,13 @@ impl<'a> StepChecker<'a> {
         }
     }
 
+    /// Returns the checker for the objects of `class`, which [`Self::check_upgrade`] and [`Self::check_hotfix`] need.
+    pub fn select_class(&self, class: &ClassView) -> Self {
+        let mut checker = self.clone();
+        [checker.active_methods.class_name, checker.methods.class_name] = [class.name; 2].map(String::from);
+        checker
+    }
+
     /// Returns the findings about the objects that `active` has created or upgraded, which get the raised `versions`.
     pub fn check_upgrade(&self, active: &ClassView, class: &ClassView, versions: &VersionDifferences) -> Vec<String> {
         let step_owners = class.lineage.iter().filter(|owner| owner.has_migration && versions.is_raised(owner.name));
@@ -94,7 +105,7 @@ impl<'a> StepChecker<'a> {
         let stored_fields = StoredFields { fields: active.fields, is_approximate: false, may_have_stale_fields: false };
         let class_ids = Vec::from_iter(self.request.candidate.classes.iter().map(|class| class.id));
         let changes_fields = !FieldDifferences::new(stored_fields, class, &class_ids).changes.is_empty();
-        findings.extend(self.check_repetitions(&versions.stored_versions, &execution, changes_fields));
+        findings.extend(self.check_repetitions(&versions.stored_versions, &execution, false, changes_fields));
         findings.extend(self.check_disabled_calls(class, &execution, &Execution::default()));
         findings
     }
@@ -117,6 +128,7 @@ impl<'a> StepChecker<'a> {
             conversion.is_some() && !source.has_mixed_versions(self.legacy_classes.contains(&class.name))
         }) {
             findings.extend(self.check_conditions(active, stored_versions, &execution));
+            findings.extend(self.check_repetitions(stored_versions, &execution, true, false));
         }
         findings.extend(self.check_disabled_calls(class, &execution, &active_execution));
         for (&name, active_method) in &active_execution.methods {
@@ -216,25 +228,35 @@ impl<'a> StepChecker<'a> {
         findings
     }
 
-    /// Describes each method of `execution` that keeps a statement without a condition from the step of an earlier version.
+    /// Describes each method of `execution` that would run a statement from the step of an earlier version again.
     /// A higher version without a new statement or a changed field can only ask for the same statements again.
     fn check_repetitions(
         &self,
         stored_versions: &[(String, u32)],
         execution: &Execution,
+        is_hotfix: bool,
         changes_fields: bool,
     ) -> Vec<String> {
         let mut findings = Vec::new();
         for (name, version, additions) in self.list_runs(stored_versions, execution) {
             let active_statements = self.active_methods.get(name).map_or(&[][..], |method| &method.statements);
             let mut statements = execution.methods[name].statements.iter();
+            let active_parts = self.active_methods.get(name).map_or(&[][..], |method| &method.parts);
             if version > 1
+                && !is_hotfix
                 && (changes_fields || !additions.is_empty())
                 && statements.any(|statement| statement.is_unconditional && active_statements.contains(statement))
             {
                 findings.push(format!(
                     "{name}.migrate keeps a statement without a condition on fromVersion, which the objects of version \
                      {version} would run again; delete it, or confirm with `{}` that it is to run again",
+                    format_acceptance(name)
+                ));
+            } else if repeats_step(active_parts, &execution.methods[name].parts, version, is_hotfix, changes_fields) {
+                findings.push(format!(
+                    "{name}.migrate has a statement of a finished step that would run again, because its condition can be \
+                     true for fromVersion={version}; delete it or put it under `if (fromVersion < {version})`, or confirm \
+                     with `{}` that it is to run again",
                     format_acceptance(name)
                 ));
             }
@@ -278,7 +300,7 @@ impl<'a> StepChecker<'a> {
             }));
             if !additions.is_empty() && !execution.methods.contains_key(name) {
                 let change =
-                    if self.active_methods.contains_key(name) { "has a new statement that" } else { "is new, and" };
+                    if self.active_methods.get(name).is_some() { "has a new statement that" } else { "is new, and" };
                 let remedy = match active.get_owner(name) {
                     Some(_) => format!(
                         "set `static version = {0}` in {name} with that code under `if (fromVersion < {0})`, and \

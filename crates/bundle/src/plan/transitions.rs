@@ -112,7 +112,7 @@ impl Planner<'_> {
     fn plan_new_generation(&mut self, transition: &Transition) -> (GenerationId, Option<Source>) {
         let Transition { active, class, stored, stored_fields, fields, versions } = transition;
         let mut conflicts = versions.list_unconfirmed(active, class, &self.request);
-        conflicts.extend(self.step_checker.check_upgrade(active, class, versions));
+        conflicts.extend(self.step_checker.select_class(class).check_upgrade(active, class, versions));
         conflicts.extend(self.step_checker.check_revert(class, versions));
         if versions.raised.is_empty() {
             let next_version = stored.get_version(class.name).unwrap_or(1).saturating_add(1);
@@ -177,8 +177,11 @@ impl Planner<'_> {
         });
         let mut findings = self.step_checker.check_revert(class, versions);
         if findings.is_empty() {
-            findings =
-                self.step_checker.check_hotfix((active, source.as_ref()), (class, next_source.as_ref()), versions);
+            findings = self.step_checker.select_class(class).check_hotfix(
+                (active, source.as_ref()),
+                (class, next_source.as_ref()),
+                versions,
+            );
         }
         findings.into_iter().for_each(|finding| self.add_refusal(finding));
         (stored.id, next_source)
@@ -197,7 +200,7 @@ impl Planner<'_> {
             return (stored.id, None);
         };
         self.refusals.extend(versions.list_unconfirmed(active, class, &self.request));
-        for finding in self.step_checker.check_upgrade(active, class, versions) {
+        for finding in self.step_checker.select_class(class).check_upgrade(active, class, versions) {
             self.add_refusal(finding);
         }
         let fields = FieldDifferences::new(

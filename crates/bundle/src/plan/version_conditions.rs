@@ -8,6 +8,8 @@ pub(super) enum VersionCondition {
     Unknown,
     /// `fromVersion` is the left operand.
     Comparison(BinaryOperator, f64),
+    /// A comparison with the class's own version, which has this result whenever that version rises by 1.
+    Relative(bool),
     Not(Box<Self>),
     All(Vec<Self>),
     Any(Vec<Self>),
@@ -23,17 +25,19 @@ impl VersionCondition {
             _ => {}
         }
         let alternate = branch.alternate.iter().map(|alternate| Self::from_statement(alternate, parameter_name));
-        Self::Any(alternate.chain([Self::from_test(&branch.test, parameter_name)]).collect())
+        Self::Any(alternate.chain([Self::from_test(&branch.test, parameter_name, &|_| false)]).collect())
     }
 
     /// Returns the condition under which the case at `index` is entered, or one from which control can fall through to it.
     pub fn from_case(switch: &SwitchStatement, index: usize, parameter_name: &str) -> Self {
-        let conditions = switch.cases[..=index].iter().map(|case| match &case.test {
-            Some(Expression::NumericLiteral(label)) if switch.discriminant.is_specific_id(parameter_name) => {
-                Self::Comparison(BinaryOperator::StrictEquality, label.value)
-            }
-            _ => Self::Unknown,
-        });
+        let last_exit = switch.cases[..index].iter().rposition(|case| ends_with_exit(&case.consequent));
+        let conditions =
+            switch.cases[last_exit.map_or(0, |index| index + 1)..=index].iter().map(|case| match &case.test {
+                Some(Expression::NumericLiteral(label)) if switch.discriminant.is_specific_id(parameter_name) => {
+                    Self::Comparison(BinaryOperator::StrictEquality, label.value)
+                }
+                _ => Self::Unknown,
+            });
         Self::Any(conditions.collect())
     }
 
@@ -41,13 +45,16 @@ impl VersionCondition {
     pub fn from_early_return(statement: &Statement, parameter_name: &str) -> Self {
         let Statement::IfStatement(branch) = statement else { return Self::Unknown };
         match list_statements(&branch.consequent).last() {
-            Some(Statement::ReturnStatement(_)) => Self::Not(Self::from_test(&branch.test, parameter_name).into()),
+            Some(Statement::ReturnStatement(_)) => {
+                Self::Not(Self::from_test(&branch.test, parameter_name, &|_| false).into())
+            }
             _ => Self::Unknown,
         }
     }
 
-    fn from_test(test: &Expression, parameter_name: &str) -> Self {
-        let read_operand = |operand| Self::from_test(operand, parameter_name);
+    /// `is_version` identifies the expressions whose value is the class's own version.
+    pub fn from_test(test: &Expression, parameter_name: &str, is_version: &dyn Fn(&Expression) -> bool) -> Self {
+        let read_operand = |operand| Self::from_test(operand, parameter_name, is_version);
         match test.without_parentheses() {
             Expression::UnaryExpression(unary) if unary.operator.is_not() => {
                 Self::Not(read_operand(&unary.argument).into())
@@ -56,16 +63,29 @@ impl VersionCondition {
                 let operands = vec![read_operand(&logical.left), read_operand(&logical.right)];
                 if logical.operator.is_and() { Self::All(operands) } else { Self::Any(operands) }
             }
-            Expression::BinaryExpression(binary) => match (&binary.left, &binary.right) {
-                (name, Expression::NumericLiteral(number)) if name.is_specific_id(parameter_name) => {
-                    Self::Comparison(binary.operator, number.value)
+            Expression::BinaryExpression(binary) => {
+                let (operator, bound) = if binary.left.is_specific_id(parameter_name) {
+                    (binary.operator, &binary.right)
+                } else if binary.right.is_specific_id(parameter_name) {
+                    (binary.operator.compare_inverse_operator().unwrap_or(binary.operator), &binary.left)
+                } else {
+                    return Self::Unknown;
+                };
+                // The version rises from 0 to 1 here.
+                let compare_with = |offset: f64| Self::Comparison(operator, 1.0 - offset).can_yield(true, 0);
+                match bound.without_parentheses() {
+                    Expression::NumericLiteral(number) => Self::Comparison(operator, number.value),
+                    bound if is_version(bound) => Self::Relative(compare_with(0.0)),
+                    Expression::BinaryExpression(difference)
+                        if difference.operator == BinaryOperator::Subtraction
+                            && is_version(&difference.left)
+                            && let Expression::NumericLiteral(offset) = &difference.right =>
+                    {
+                        Self::Relative(compare_with(offset.value))
+                    }
+                    _ => Self::Unknown,
                 }
-                (Expression::NumericLiteral(number), name) if name.is_specific_id(parameter_name) => Self::Comparison(
-                    binary.operator.compare_inverse_operator().unwrap_or(binary.operator),
-                    number.value,
-                ),
-                _ => Self::Unknown,
-            },
+            }
             _ => Self::Unknown,
         }
     }
@@ -77,12 +97,24 @@ impl VersionCondition {
         }
     }
 
-    pub fn has_comparison(&self) -> bool {
+    pub fn count_comparisons(&self) -> usize {
         match self {
-            Self::Unknown => false,
-            Self::Comparison(..) => true,
-            Self::Not(operand) => operand.has_comparison(),
-            Self::All(operands) | Self::Any(operands) => operands.iter().any(Self::has_comparison),
+            Self::Unknown => 0,
+            Self::Comparison(..) | Self::Relative(_) => 1,
+            Self::Not(operand) => operand.count_comparisons(),
+            Self::All(operands) | Self::Any(operands) => operands.iter().map(Self::count_comparisons).sum(),
+        }
+    }
+
+    /// Returns the greatest number with which it compares `fromVersion`.
+    pub fn find_max_bound(&self) -> Option<f64> {
+        match self {
+            Self::Unknown | Self::Relative(_) => None,
+            &Self::Comparison(_, number) => Some(number),
+            Self::Not(operand) => operand.find_max_bound(),
+            Self::All(operands) | Self::Any(operands) => {
+                operands.iter().filter_map(Self::find_max_bound).reduce(f64::max)
+            }
         }
     }
 
@@ -91,6 +123,7 @@ impl VersionCondition {
         let can_yield = |operand: &Self| operand.can_yield(result, from_version);
         match (self, result) {
             (Self::Unknown, _) => true,
+            (&Self::Relative(value), _) => value == result,
             (Self::Not(operand), _) => operand.can_yield(!result, from_version),
             (Self::All(operands), true) | (Self::Any(operands), false) => operands.iter().all(can_yield),
             (Self::All(operands) | Self::Any(operands), _) => operands.iter().any(can_yield),
@@ -109,6 +142,13 @@ impl VersionCondition {
             }
         }
     }
+}
+
+/// Returns whether control cannot pass the last of `statements`.
+pub(super) fn ends_with_exit(statements: &[Statement]) -> bool {
+    use Statement::*;
+    let last = statements.last().and_then(|last| list_statements(last).last());
+    matches!(last, Some(ReturnStatement(_) | ThrowStatement(_) | BreakStatement(_) | ContinueStatement(_)))
 }
 
 fn list_statements<'a, 'b>(body: &'b Statement<'a>) -> &'b [Statement<'a>] {

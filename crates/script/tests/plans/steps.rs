@@ -248,3 +248,140 @@ fn the_steps_in_a_function_that_receives_the_version_are_compared() {
         active.deploy_source(&format_steps(2, &[STEP_2, "console.log(from);"]), &[]);
     }
 }
+
+const REPEATED_STEP: &str = "Item.migrate has a statement of a finished step that would run again";
+
+#[test]
+fn a_finished_step_under_a_condition_that_holds_again_needs_a_confirmation() {
+    for step in [
+        "if (from < BOUND) { console.log(1); ADDITION }",
+        "if (from < BOUND) console.log(1); if (from < 3) { ADDITION }",
+        "if (from + 1 === BOUND && this.isOpen) { console.log(1); ADDITION }",
+        "if (from < BOUND) for (const a of [1]) { console.log(a); ADDITION }",
+        "if (from < BOUND) [1].forEach((a) => { console.log(a); ADDITION });",
+        "if (from >= BOUND) return; console.log(1); ADDITION",
+        "try { if (from < BOUND) { console.log(1); ADDITION } } catch {}",
+        "switch (from) { case BOUND - 1: console.log(1); ADDITION }",
+        "if (from < BOUND) { ADDITION return this.convert(); }",
+    ] {
+        let [old, new] = [("2", ""), ("3", "console.log(2);")]
+            .map(|(bound, addition)| step.replace("BOUND", bound).replace("ADDITION", addition));
+        let (active, source) = (Deploy::new(&format_source(2, &[&old])), format_source(3, &[&new]));
+        active.expect_refusal(&source, &[], REPEATED_STEP);
+        active.deploy_source(&source, &["Item"]).deploy_source(&source, &["--hotfix"]);
+        active.deploy_source(&format_source(3, &[STEP_3]), &[]);
+    }
+    let active = Deploy::new(&format_source(2, &["console.log(1);"]));
+    active.expect_refusal(&format_source(3, &["if (from < 3) console.log(1);", STEP_3]), &[], REPEATED_STEP);
+}
+
+#[test]
+fn a_finished_step_whose_condition_follows_the_version_needs_a_confirmation() {
+    for test in [
+        "from < Item.version",
+        "from < VERSION",
+        "from <= 2",
+        "(this.constructor as any).version > from && this.isOpen",
+        "from === Item.version - 1",
+    ] {
+        let format_steps = |version: u32, test: &str, step: &str| {
+            let migration = format_migration(&[&format!("if ({test}) console.log(1);"), step]);
+            format!("const VERSION = {version}; {}", format_item(&format!("static version = VERSION; {migration}")))
+        };
+        let source = format_steps(2, test, "");
+        let active = Deploy::new(&format_item("")).deploy_source(&source, &[]).deploy_source(&source, &["--hotfix"]);
+        let active = active.finish_backfill().deploy_source(&source, &[]);
+        active.expect_refusal(&format_steps(3, test, STEP_3), &[], REPEATED_STEP);
+        active.deploy_source(&format_steps(3, "from < 2", STEP_3), &["Item"]);
+        active.deploy_source(&format_source(3, &[STEP_3]), &[]);
+    }
+}
+
+#[test]
+fn a_new_step_can_have_the_text_of_a_finished_step_that_stays() {
+    for (old, new) in [
+        ("if (from < 2) A", "if (from < 2) A if (from < 3) { A B }"),
+        ("if (from < 1 + 1) A", "if (from < 1 + 1) A if (from < 3) { A B }"),
+        ("if (from < 2) A", "if (from < 3) { if (from < 2) A B }"),
+        (
+            "if (from >= Item.version) return; if (from < 2) A",
+            "if (from >= Item.version) return; if (from < 2) A if (from < 3) B",
+        ),
+        ("switch (from) { case 1: A break; }", "switch (from) { case 2: A B break; case 1: A break; }"),
+        ("switch (from) { case 1: A break; }", "switch (from) { case 2: B break; case 1: A break; }"),
+        ("if (from < 2) for (const a of [1]) { console.log(a); A }", "if (from < 3) for (const a of [1]) { B A }"),
+        (
+            "for (let v = from; v < Item.version; v++) { if (v === 1) A }",
+            "for (let v = from; v < Item.version; v++) { if (v === 1) A if (v === 2) B }",
+        ),
+        // Without another change, it can only be meant to run again.
+        ("if (from < 2) A", "if (from < 3) A"),
+    ] {
+        let [old, new] = [old, new].map(|step| step.replace('A', "console.log(1);").replace('B', "console.log(2);"));
+        let source = format_source(3, &[&new]);
+        Deploy::new(&format_source(2, &[&old])).deploy_source(&source, &[]).deploy_source(&source, &["--hotfix"]);
+    }
+    let [second, third, fourth] = [2, 3, 4].map(|bound| format!("if (from < {bound}) console.log(1);"));
+    let (active, addition) = (Deploy::new(&format_source(3, &[&second, &third])), "if (from < 4) console.log(2);");
+    active.deploy_source(&format_source(4, &[&third, &fourth, addition]), &[]);
+    active.expect_refusal(&format_source(4, &[&second, &fourth, addition]), &[], REPEATED_STEP);
+}
+
+#[test]
+fn a_hotfix_that_repeats_a_finished_step_needs_a_confirmation() {
+    let active = Deploy::new(&format_source(2, &[STEP_2])).deploy_source(&format_source(3, &[STEP_2, STEP_3]), &[]);
+    let source = format_source(3, &[&STEP_2.replace('2', "3"), STEP_3]);
+    active.expect_refusal(&source, &["--hotfix"], REPEATED_STEP);
+    active.deploy_source(&source, &["--hotfix", "Item"]);
+    active.deploy_source(&format_source(3, &[STEP_2, &STEP_3.replace("< 3", "=== 2")]), &["--hotfix"]);
+}
+
+#[test]
+fn the_steps_in_an_override_are_compared_for_the_objects_of_its_class() {
+    let format_classes = |version: u32, steps: &[&str], further_class: &str| {
+        let base = "migrate(from: number) { this.convert(from); this.#check(from); }
+                    convert(from: number) {} #check(from: number) {}";
+        let item = format!("static version = {version}; convert(from: number) {{ {} }}", steps.concat());
+        format!("{} class Wallet extends Base {{}} {further_class}", format_hierarchy(base, &item))
+    };
+    let active = Deploy::new(&format_classes(2, &[STEP_2], ""));
+    active.expect_refusal(&format_classes(2, &[STEP_2, STEP_3], ""), &[], "Base.migrate has a new statement");
+    active.deploy_source(&format_classes(3, &[STEP_2, STEP_3], ""), &[]);
+    let further_class = format!("class Card extends Base {{ convert(from: number) {{ {STEP_3} }} }}");
+    active.deploy_source(&format_classes(2, &[STEP_2], &further_class), &[]);
+    let private_method = format!("#check(from: number) {{ {STEP_3} }} static version");
+    active.deploy_source(&format_classes(2, &[STEP_2], "").replace("static version", &private_method), &[]);
+}
+
+#[test]
+fn the_steps_in_another_file_are_compared() {
+    for (imports, class, other_file) in [
+        (
+            "import { convertItem as convert } from './other';",
+            "class Item extends Persistent { static version = VERSION; migrate(from: number) { convert(this, from); } }",
+            "export function convertItem(item: unknown, from: number) { STEPS }",
+        ),
+        (
+            "import * as steps from './other';",
+            "class Item extends Persistent { static version = VERSION; migrate(from: number) { steps.convert(from); } }",
+            "export const convert = (from: number) => { STEPS };",
+        ),
+        (
+            "import { Base } from './other';",
+            "class Item extends Base { static version = VERSION; convert(from: number) { STEPS } }",
+            "import { Persistent } from 'vatline';
+             export class Base extends Persistent { migrate(from: number) { this.convert(from); } convert(_: number) {} }",
+        ),
+    ] {
+        let compile_steps = |version: &str, steps: &[&str]| {
+            let [entry, other] = [&*format_module(&format!("{imports} {class}")), other_file]
+                .map(|text| text.replace("VERSION", version).replace("STEPS", &steps.concat()));
+            compile_files(&[("app.ts", &entry), ("other.ts", &other)])
+        };
+        let active = Deploy::from_application(compile_steps("2", &[STEP_2]), 1);
+        let refusal = active.plan_application(&compile_steps("2", &[STEP_2, STEP_3]), &[]).err();
+        assert!(refusal.as_ref().is_some_and(|refusal| refusal.contains("has a new statement")), "{refusal:?}");
+        assert_eq!(active.plan_application(&compile_steps("2", &[STEP_2]), &[]).err(), None);
+        assert_eq!(active.plan_application(&compile_steps("3", &[STEP_2, STEP_3]), &[]).err(), None);
+    }
+}

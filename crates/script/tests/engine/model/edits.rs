@@ -41,6 +41,7 @@ enum Action {
     RenameEntryWithoutStep,
     ExtendFinishedStep,
     AddUnconditionalStep,
+    RaiseFinishedCondition,
 }
 
 #[derive(Clone, Default)]
@@ -214,6 +215,13 @@ impl History {
                 step.insert_str(step.len() - 1, "this.price *= 5;");
                 (class.version, factor) = (Some(version), 5);
             }
+            Action::RaiseFinishedCondition => {
+                let class = &mut program.classes[class_index];
+                let Some(step) = class.steps.last_mut().filter(|step| step.ends_with('}')) else { return false };
+                let statements = &step[step.find('{').unwrap() + 1..step.len() - 1];
+                *step = format!("if (from < {version}) {{ {statements} this.price *= 11; }}");
+                (class.version, factor) = (Some(version), 11);
+            }
             Action::AddUnconditionalStep => {
                 let class = &mut program.classes[class_index];
                 class.steps.push(format!("this.price *= 7; this.paid += 0 * {};", self.sources.len()));
@@ -283,6 +291,11 @@ fn accepted_deploys_run_each_edited_or_unconditional_step_once() {
 }
 
 #[test]
+fn accepted_deploys_repeat_no_step_whose_condition_is_raised() {
+    check_histories(&[Action::RaiseFinishedCondition].repeat(3), 96, None);
+}
+
+#[test]
 fn accepted_deploys_keep_the_meaning_of_derived_types() {
     let actions = [Action::RenameEntryWithStep, Action::RenameEntryWithoutStep].repeat(3);
     check_histories(&actions, 96, Some(DERIVED_TYPES.len()));
@@ -316,7 +329,10 @@ fn check_histories(further_actions: &[Action], case_count: u32, derivation_count
     let counts = counts.into_inner();
     assert!(
         counts.iter().all(|(&action, &count)| (count == 0)
-            == matches!(action, RenameWithoutStep | RenameEntryWithoutStep | ExtendFinishedStep)),
+            == matches!(
+                action,
+                RenameWithoutStep | RenameEntryWithoutStep | ExtendFinishedStep | RaiseFinishedCondition
+            )),
         "counts={counts:?}"
     );
 }
