@@ -50,6 +50,8 @@ export class Client {
   readonly #watches: Watches;
   readonly #timeoutMs: number;
   readonly #acknowledgementTimer: NodeJS.Timeout;
+  /** The timelines whose last acknowledgement has failed. */
+  readonly #unreachableRoots = new Set<number>();
 
   constructor(config: ClientConfig, { timeoutMs = DEFAULT_TIMEOUT_MS, operatorCredential }: SessionOptions = {}) {
     const session = new Session();
@@ -59,7 +61,7 @@ export class Client {
     this.#context = { session, router, retryBudget, sentKeys: new SentKeys(), decodeResult };
     this.#watches = new Watches(router, decodeResult);
     this.#timeoutMs = validateTimeout(timeoutMs);
-    this.#acknowledgementTimer = setInterval(() => this.#flushAcknowledgements(), ACKNOWLEDGEMENT_INTERVAL_MS).unref();
+    this.#acknowledgementTimer = setInterval(() => this.#flushReachableRoots(), ACKNOWLEDGEMENT_INTERVAL_MS).unref();
   }
 
   /**
@@ -150,7 +152,7 @@ export class Client {
   async close(): Promise<void> {
     clearInterval(this.#acknowledgementTimer);
     // An acknowledgement is only an optimization, so an outage must not delay the caller for long.
-    await waitAtMost(ACKNOWLEDGEMENT_TIMEOUT_MS, this.#flushAcknowledgements());
+    await waitAtMost(ACKNOWLEDGEMENT_TIMEOUT_MS, this.#flushAcknowledgements(this.#context.session.listUnacknowledgedRoots()));
     this.#context.router.close();
   }
 
@@ -160,16 +162,26 @@ export class Client {
     });
   }
 
-  async #flushAcknowledgements(): Promise<void> {
+  /** Repeated searches would keep the process alive during an outage, so a failed acknowledgement waits for a ready leader. */
+  #flushReachableRoots(): void {
     const { session, router } = this.#context;
-    const roots = session.listUnacknowledgedRoots().values();
+    const isReachable = (root: number) => !this.#unreachableRoots.has(root) || router.getRoute(root).leader?.isReady;
+    void this.#flushAcknowledgements(session.listUnacknowledgedRoots().filter(isReachable));
+  }
+
+  async #flushAcknowledgements(timelines: number[]): Promise<void> {
+    const { session, router } = this.#context;
+    const roots = timelines.values();
     const acknowledgeRoots = async () => {
       for (const timeline of roots) {
         const numbers = session.takeAcknowledgements(timeline);
         if (numbers.length === 0) continue;
         const body = encodeAcknowledgement(timeline, session.id, numbers);
+        this.#unreachableRoots.delete(timeline);
         await deliverRequest(router, { timeline, body }, ACKNOWLEDGEMENT_TIMEOUT_MS).catch((error: VatlineError) => {
-          if (error.isRetryable) session.queueAcknowledgements(timeline, numbers);
+          if (!error.isRetryable) return;
+          this.#unreachableRoots.add(timeline);
+          session.queueAcknowledgements(timeline, numbers);
         });
       }
     };

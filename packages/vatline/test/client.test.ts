@@ -18,6 +18,7 @@ import { Connection } from "../dist/connection.js";
 import { deliverRequest } from "../dist/delivery.js";
 import { PING, encodeOutcomeRequest } from "../dist/protocol.js";
 import { Router } from "../dist/router.js";
+import { Session } from "../dist/session.js";
 import { parseToken } from "../dist/token.js";
 import type Bank from "./application.js";
 import type { Account } from "./application.js";
@@ -174,6 +175,38 @@ test("an idle client makes one attempt to connect at a time, so that its process
   while (mock.callCount() === 0) await resetConnections();
   await sleep(1000);
   assert.equal(mock.callCount(), 1);
+});
+
+test("an idle client repeats a failed acknowledgement only on a ready connection, so that its process can exit", async (context) => {
+  context.mock.timers.enable({ apis: ["setInterval"] });
+  const idleClient = new Client(await loadClientConfig(clusterDirectory), { timeoutMs: 60_000 });
+  context.after(() => idleClient.close());
+  const { mock: routeMock } = context.mock.method(Router.prototype, "getRoute");
+  const call = idleClient.getRef<Bank>(getToken(bank)).echo(1);
+  const [router, route] = [routeMock.calls[0]!.this as Router, routeMock.calls[0]!.result!];
+  await call;
+  const connections = Array.from({ length: NODE_COUNT }, (_, index) => router.getConnection(index + 1)!);
+  const outageMocks = connections.flatMap((connection) => [
+    context.mock.getter(connection, "isReady", () => false),
+    context.mock.method(connection, "sendRequest", () => false),
+  ]);
+  const { mock: searchMock } = context.mock.method(router, "joinSearch");
+  const { mock: queueMock } = context.mock.method(Session.prototype, "queueAcknowledgements");
+  context.mock.timers.tick(10_000);
+  assert.equal(searchMock.callCount(), 1);
+  while (queueMock.callCount() === 0) await sleep(50);
+
+  searchMock.resetCalls();
+  context.mock.timers.tick(10_000);
+  assert.equal(searchMock.callCount(), 0);
+
+  for (const { mock } of outageMocks) mock.restore();
+  const leader = connections[0]!;
+  while (!(await leader.connect())) await sleep(50);
+  route.leader = leader;
+  const { mock: requestMock } = context.mock.method(leader, "sendRequest");
+  context.mock.timers.tick(10_000);
+  assert.equal(requestMock.callCount(), 1);
 });
 
 test("an argument keeps its holes and missing prototypes", async () => {
