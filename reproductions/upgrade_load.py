@@ -5,6 +5,7 @@ For release 0.1.0, also set VATLINE_OLD_BINARY to BINARY.
 """
 import argparse
 import asyncio
+import shutil
 import signal
 
 from backup_load import CELLS_PER_VAT, SOURCE, Load, confirm_migration
@@ -49,6 +50,7 @@ async def check_product():
     await cluster.run_command("backup", old_backup)
     await asyncio.sleep(1)
     await cluster.upgrade_binary(signal.SIGKILL)
+    await cluster.run_command("upgrade", "finalize")
     await confirm_migration(cluster)
     load.cells += idle_cells
     await cluster.deploy_source(build_source(SOURCE, 2))
@@ -63,13 +65,14 @@ async def check_product():
     await asyncio.sleep(10)
     (archive_path,) = ARCHIVE_DIRECTORY.iterdir()
     problems += await load.check_turns(cluster, logs, "--archive", archive_path)
+    key_options = "--cluster-key", shutil.copy(cluster.directory / "cluster.key", WORK_DIRECTORY)
     cluster.remove_cluster()
 
-    restored = await restore_cluster(old_backup)
+    restored = await restore_cluster(old_backup, 3, *key_options)
     await confirm_migration(restored)
     await check_state("backup of the earlier release", restored, old_ids, logs)
     restored.remove_cluster()
-    recovered = await restore_cluster(new_backup, 3, "--archive", ARCHIVE_DIRECTORY, "--until", "latest")
+    recovered = await restore_cluster(new_backup, 3, "--archive", ARCHIVE_DIRECTORY, "--until", "latest", *key_options)
     await check_state("recovery from the archive", recovered, list_acknowledged(), logs)
     return not problems, f"expected problem_count=0; got {len(problems)} in call_count={len(load.history)}: {problems[:3]}"
 
