@@ -158,6 +158,7 @@
 - [Deploys did not compare a `declare` field](deploys/ambient-field-is-unchecked.md)
 - [A backfill never reached some idle vats](deploys/backfill-omits-idle-vats.md)
 - [The backfill after an upgrade skipped the step of a rolled-back class](deploys/backfill-skips-rolled-back-step.md)
+- [A backfill never ended while the application created vats](deploys/backfill-waits-for-new-vats.md)
 - [A deploy before the finalization stored jobs and tasks that 0.4.0 could not handle](deploys/built-in-classes-precede-finalization.md)
 - [A migration that converted an enum and changed a discriminant aborted](deploys/changed-discriminant-aborts-migration.md)
 - [`migration status` stalled every node whose vats were not cached](deploys/class-counts-stall-cold-nodes.md)
@@ -514,6 +515,7 @@
 - [A replaced archive had no restorable point for up to 256 uploads](record/replaced-archive-continues-series.md)
 - [The age of the restorable point was too high on a node with several shards](record/restorable-age-sums-shards.md)
 - [A return to old data directories lost the new turns of the archive](record/rollback-loses-archived-turns.md)
+- [A follower reported a rollback as `record_expired`](record/rollback-reported-as-expiry.md)
 - [A search by id omitted a call that had left the nodes](record/search-by-id-hides-expired-turns.md)
 - [The search for the record's end kept all idle vats active](record/search-for-end-activates-all-vats.md)
 - [A read error removed turns from the archive's spool](record/spool-read-error.md)

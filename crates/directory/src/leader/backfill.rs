@@ -3,8 +3,9 @@
 //! Each survey renews the lease under which a node upgrades objects. So a node with an outdated map upgrades none.
 //!
 //! # Invariants
-//! - [`MigrationState::Stable`] is recorded only if every vat of the same version of the map is finished: it has no
-//!   object of a source generation, and has committed their retirement.
+//! - [`MigrationState::Stable`] is recorded only if every vat that existed at the deploy is finished: it has no
+//!   object of a source generation, and has committed their retirement. A later vat starts empty on nodes whose map has
+//!   the deploy, and which have therefore retired those generations.
 //! - That state lasts until the next deploy.
 
 use vatline_model::{DeployNumber, TimelineSet, Timelines, admin::deploy::MigrationState};
@@ -21,6 +22,8 @@ use crate::{
 #[derive(Default)]
 pub struct BackfillMonitor {
     deploy: DeployNumber,
+    /// That of the map at the start of the survey.
+    timeline_count: u32,
     finished_vats: TimelineSet,
     survey: Option<RepeatedSurvey>,
     rotation: PageRotation,
@@ -42,14 +45,17 @@ impl BackfillMonitor {
         if map.get_backfill().is_none() {
             return self.cancel_survey(exchanges);
         }
-        let survey = self.survey.get_or_insert_with(|| RepeatedSurvey::start(context, Question::RunBackfill(deploy)));
+        let survey = self.survey.get_or_insert_with(|| {
+            self.timeline_count = map.timeline_count();
+            RepeatedSurvey::start(context, Question::RunBackfill(deploy))
+        });
         let Some(answers) = survey.poll_answers(context, exchanges, timelines) else { return };
         for answer in answers.into_values() {
             if let Answer::FinishedVats(vats) = answer {
                 self.finished_vats |= &vats;
             }
         }
-        let mut unfinished_vats = TimelineSet::from_range(0..map.timeline_count());
+        let mut unfinished_vats = TimelineSet::from_range(0..self.timeline_count);
         unfinished_vats -= &self.finished_vats;
         let (mut other_vats, deferred_vats) =
             (unfinished_vats.clone(), &unfinished_vats & &self.rotation.deferred_vats);

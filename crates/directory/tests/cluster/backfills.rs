@@ -148,6 +148,20 @@ fn a_backfill_ends_only_when_no_source_object_is_stored_or_prepared() {
 }
 
 #[test]
+fn a_backfill_ends_while_vats_are_created() {
+    let mut cluster = start_backfill(1);
+    // The surveys of an old backfill are rarer.
+    cluster.run_for(10 * SECOND);
+    set_class_count(&mut cluster, VAT, "Root@2", 100);
+    let (node, deadline) = (cluster.get_gateway(), cluster.time + 10 * SECOND);
+    while get_status(&mut cluster).state != MigrationState::Stable {
+        assert!(cluster.time < deadline, "the backfill has not ended");
+        cluster.create_vats(node, 4, None);
+    }
+    assert_eq!(count_retirements(&mut cluster, "Root"), 7);
+}
+
+#[test]
 fn the_status_lists_objects_that_return_after_their_backfill() {
     let mut cluster = start_backfill(1);
     assert_eq!(get_status(&mut cluster).unconverted_counts, [].into());
