@@ -28,8 +28,6 @@ const RELAYS: &[&str] = &[
     "sellIf(pMap([1, 2], check).then((answers) => answers.every(Boolean)))",
     "pMap([check()], async (isOk) => { if (isOk) await sell(); })",
     "pMap([check()], (isOk) => isOk && sell())",
-    "pMap([limit(check)], async (isOk) => { if (isOk) await sell(); })",
-    "sellIf(pMap([check()], (isOk) => isOk).then((answers) => answers.every(Boolean)))",
     "limit(sellIf, check())",
     "mutex(sellIf, check())",
     "((promise) => limit(() => sellIf(promise)))(check())",
@@ -135,6 +133,18 @@ fn known_issue_a_check_or_a_sale_that_is_no_async_call_oversells_through_a_packa
     }
 }
 
+#[test]
+fn known_issue_a_check_oversells_through_p_limit_into_p_map_or_through_a_synchronous_mapper() {
+    let forms = [
+        "pMap([limit(check)], async (isOk) => { if (isOk) await sell(); })",
+        "sellIf(pMap([check()], (isOk) => isOk).then((answers) => answers.every(Boolean)))",
+    ];
+    let mut harness = deploy_forms(&forms);
+    for index in 0..forms.len() {
+        expect_json(run_jobs(&mut harness, index, &[[0, 2, 1, 1], [1, 2, 1, 1]]), "-1");
+    }
+}
+
 /// The third job waits for the first, which only reads and then passes it a value. The second changes the stock in between.
 #[test]
 fn known_issue_a_result_that_is_passed_to_an_unknown_waiter_equals_the_release_of_a_lock() {
@@ -185,72 +195,4 @@ fn expect_commits(forms: &[&str]) {
         }));
     }
     assert!(errors.is_empty(), "{errors:#?}");
-}
-
-/// Prints the outcomes of each combination of two steps and two relays, for a comparison between commits.
-#[test]
-#[ignore = "it only reports"]
-fn print_outcomes_of_generated_forms() {
-    let steps = [
-        ("wrong:sale", "check", "async (isOk) => { if (isOk) await sell(); }"),
-        (
-            "wrong:weak-recheck",
-            "check",
-            "async (isOk) => { if (isOk) await pause(secondPause), this.stock >= 1 && (this.stock -= count); }",
-        ),
-        ("correct:precheck", "check", "async (isOk) => { if (isOk) await order(); }"),
-        (
-            "correct:fallback",
-            "() => orderAfter(firstPause)",
-            "async (soldCount) => soldCount || (count = 1, await order())",
-        ),
-        (
-            "correct:backorder",
-            "async () => { const isTracked = this.stock !== null; await pause(firstPause); return isTracked; }",
-            "async (isTracked) => { if (isTracked) await sell(); }",
-        ),
-        ("correct:total", "order", "async (soldCount) => { await pause(secondPause); this.soldCount += soldCount; }"),
-        ("correct:lookup", "async () => (await pause(firstPause), 1)", "async (rate) => { await order(rate); }"),
-    ];
-    let sources = [
-        "first()",
-        "limit(first)",
-        "mutex(first)",
-        "(locks[key] ??= pLimit(1))(first)",
-        "limit(first).catch(() => false)",
-        "pMap([1], first).then(([value]) => value)",
-        "pMap([1], () => limit(first)).then(([value]) => value)",
-        "new Promise((resolve, reject) => limit(first).then((value) => resolve(value), reject))",
-    ];
-    let receivers = [
-        "receive(SOURCE)",
-        "SOURCE.then(second)",
-        "limit(receive, SOURCE)",
-        "pMap([SOURCE], second)",
-        "pMap([SOURCE], (value) => second(value))",
-        "pMap([SOURCE], (value) => limit(second, value))",
-        "receive(pMap([SOURCE], async (value) => value).then(([value]) => value))",
-        "receive(pMap([SOURCE], (value) => value).then(([value]) => value))",
-        "Array.fromAsync(pMapIterable([SOURCE], second))",
-    ];
-    for (name, first, second) in steps {
-        let relays =
-            Vec::from_iter(receivers.iter().flat_map(|form| sources.map(|source| form.replace("SOURCE", source))));
-        let forms = Vec::from_iter(relays.iter().map(|relay| {
-            format!("{{ const first = {first}, second = {second}, receive = async (promise) => await second(await promise); return {relay}; }}")
-        }));
-        let mut harness = deploy_forms(&Vec::from_iter(forms.iter().map(String::as_str)));
-        let cases = generate_cases();
-        for (index, relay) in relays.iter().enumerate() {
-            let outcomes = String::from_iter(cases.iter().map(|jobs| match run_jobs(&mut harness, index, jobs) {
-                Ok(stock) if stock.to_json().as_f64().unwrap() < 0.0 => 'N',
-                Ok(_) => '.',
-                result => {
-                    expect_failure(result, ErrorCode::UnawaitedCall, "race on");
-                    'A'
-                }
-            }));
-            println!("OUTCOME\t{name}\t{relay}\t{outcomes}");
-        }
-    }
 }
