@@ -145,6 +145,20 @@ fn known_issue_a_check_oversells_through_p_limit_into_p_map_or_through_a_synchro
     }
 }
 
+/// These jobs permit backorders. They have the accesses and values of the previous test, but their result is the sequential one.
+#[test]
+fn jobs_whose_check_stays_true_commit_through_p_limit_into_p_map_or_through_a_synchronous_mapper() {
+    let check = "async () => { const isTracked = this.stock !== null; await pause(firstPause); return isTracked; }";
+    let forms = [
+        format!("pMap([limit({check})], async (isOk) => {{ if (isOk) await sell(); }})"),
+        format!("sellIf(pMap([({check})()], (isOk) => isOk).then((answers) => answers.every(Boolean)))"),
+    ];
+    let mut harness = deploy_forms(&forms.each_ref().map(String::as_str));
+    for index in 0..forms.len() {
+        expect_json(run_jobs(&mut harness, index, &[[0, 2, 1, 1], [1, 2, 1, 1]]), "-1");
+    }
+}
+
 /// The third job waits for the first, which only reads and then passes it a value. The second changes the stock in between.
 #[test]
 fn known_issue_a_result_that_is_passed_to_an_unknown_waiter_equals_the_release_of_a_lock() {
