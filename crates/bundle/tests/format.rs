@@ -179,7 +179,7 @@ fn create_format_3_bundle() -> Bundle {
             parameter_enum_members,
         }],
         precision: Precision::TypesOnly,
-        messages: MessageHistory { has_senders: true, signatures: vec![signature] },
+        messages: MessageHistory { has_senders: true, signatures: vec![signature], last_unreserved_task_deploy: None },
         legacy: Some(legacy::Schema {
             histories: vec![create_format_3_history()],
             initializers: [("Root".into(), [("total".into(), computed)].into())].into(),
@@ -237,6 +237,7 @@ fn format_4_decodes() {
         steps: vec![("Root".into(), 1)],
         removed_fields: ["old".into()].into(),
         new_properties: [].into(),
+        changed_replies: [].into(),
         checked_fields: [("new".into(), FieldCheck::AllowsUndeclared), ("total".into(), FieldCheck::Exact)].into(),
     };
     let legacy = LegacyConversion { generations: vec![GenerationId(0)], checked_fields: ["total".into()].into() };

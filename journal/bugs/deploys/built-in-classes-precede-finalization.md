@@ -22,4 +22,4 @@ Hiding the new fields from 0.4.0 was rejected: its code does not read the rows o
 
 ## Costs and limits
 
-The fixes of those classes need a deploy after the finalization. Each deploy asks for the cluster's status. A task of the earlier class has no reservation, so its result becomes a dead letter if a deploy removes its reply method: `deploy_removes_reply_of_earlier_task`.
+The fixes of those classes need a deploy after the finalization. Each deploy asks for the cluster's status. A task of the earlier class has no reservation, so [only a dry run finds it](deploy-removes-reply-of-earlier-task.md).

@@ -128,7 +128,7 @@ pub(crate) fn decode_bundle(format_version: u32, body: &[u8]) -> Result<Bundle, 
         parameter_enum_names,
         precision: if is_approximate { Precision::Approximate } else { Precision::TypesOnly },
         removed_classes: removed_histories.map(|history| history.class_name.clone()).collect(),
-        messages: MessageHistory { has_senders: format_3.has_senders, signatures },
+        messages: MessageHistory { has_senders: format_3.has_senders, signatures, last_unreserved_task_deploy: None },
         legacy: Some(super::Schema {
             histories,
             initializers: if is_approximate { derive_initializers(&bundle) } else { format_3.initializers },

@@ -21,7 +21,7 @@ mod transitions;
 mod version_conditions;
 mod versions;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 pub use vatline_model::admin::deploy::DeployMode;
 use vatline_model::{ClassId, DeployNumber, admin::directory::Application};
@@ -96,6 +96,8 @@ struct Planner<'a> {
     /// The classes of the candidate.
     class_ids: Vec<ClassId>,
     step_checker: steps::StepChecker<'a>,
+    /// The changed methods to which a task of release 0.4.0 can reply. Only a dry run of its queue finds such a task.
+    unreserved_replies: BTreeSet<(ClassId, String)>,
     refusals: Vec<String>,
     unreadable_generations: Vec<UnreadableGeneration>,
 }
@@ -118,6 +120,7 @@ impl DeployPlan {
             precision: active_schema.precision,
             class_ids: request.candidate.classes.iter().map(|class| class.id).collect(),
             step_checker: steps::StepChecker::new(*request, active.as_ref(), candidate.as_ref()),
+            unreserved_replies: BTreeSet::new(),
             refusals: Vec::new(),
             unreadable_generations: Vec::new(),
         };
@@ -125,6 +128,10 @@ impl DeployPlan {
             let refusal = "an earlier release compiled the bundle; deploy with the cluster's release";
             return Err(PlanError::Refused(vec![refusal.into()]));
         }
+        let (messages, unreadable_messages) = (active.as_ref().zip(candidate.as_ref()))
+            .map(|(active, candidate)| MessageHistory::extend(active, candidate, request))
+            .unwrap_or_default();
+        planner.unreserved_replies = messages.list_unreserved_replies(&unreadable_messages);
         let active_classes = request.active.map(|other| list_classes(other, active.as_ref())).unwrap_or_default();
         let classes = list_classes(request.candidate, candidate.as_ref());
         let kept_classes: Vec<_> =
@@ -148,9 +155,6 @@ impl DeployPlan {
         let mut removed_classes = active_schema.removed_classes.clone();
         removed_classes.extend(active_classes.keys().map(|&name| name.to_owned()));
         removed_classes.retain(|name| !generations.contains_key(name));
-        let (messages, unreadable_messages) = (active.as_ref().zip(candidate.as_ref()))
-            .map(|(active, candidate)| MessageHistory::extend(active, candidate, request))
-            .unwrap_or_default();
         let (mut application, mut backfills) = (request.candidate.clone(), Vec::new());
         if let Some(mut bundle) = candidate {
             bundle.schema =

@@ -2,6 +2,8 @@
 
 use std::collections::BTreeSet;
 
+use vatline_model::ClassId;
+
 use super::{
     DeployMode, Planner, UnreadableGeneration,
     classes::ClassView,
@@ -11,7 +13,7 @@ use super::{
 };
 use crate::{
     ClassGenerations, Conversion, FieldShape, Generation, GenerationId, Precision, Source,
-    schema::field_enums::list_changed_enum_members,
+    schema::{TASK_QUEUE_CLASS_NAME, field_enums::list_changed_enum_members},
 };
 
 /// A class that the active deploy and the candidate both have.
@@ -136,7 +138,7 @@ impl Planner<'_> {
         if !conflicts.is_empty() {
             self.require_no_objects(class.name, stored.id, conflicts);
             (new_id, None)
-        } else if versions.raised.is_empty() && !fields.needs_check() {
+        } else if versions.raised.is_empty() && !fields.needs_check() && self.list_changed_replies(class).is_empty() {
             (stored.id, None)
         } else {
             (new_id, Some(self.plan_conversion(stored, *stored_fields, class)))
@@ -244,7 +246,13 @@ impl Planner<'_> {
             removed_fields,
             checked_fields,
             new_properties,
+            changed_replies: self.list_changed_replies(class),
         })
+    }
+
+    /// Returns the [`Conversion::changed_replies`] of `class`.
+    fn list_changed_replies(&self, class: &ClassView) -> BTreeSet<(ClassId, String)> {
+        class.get_owner(TASK_QUEUE_CLASS_NAME).map(|_| self.unreserved_replies.clone()).unwrap_or_default()
     }
 
     fn refuse_stale_paths(&mut self, Transition { active, class, .. }: &Transition, stale_paths: &BTreeSet<String>) {

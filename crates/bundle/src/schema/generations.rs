@@ -88,6 +88,10 @@ pub struct Conversion {
     /// guard allows undeclared properties, so a caller can have stored any value under such a name.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub new_properties: BTreeMap<String, Vec<Content>>,
+    /// For a task queue, the class and the name of each method that the deploy changes. The dry run refuses a task that
+    /// replies to one of them and holds no reservation.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub changed_replies: BTreeSet<(ClassId, String)>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

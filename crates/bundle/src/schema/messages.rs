@@ -14,7 +14,7 @@ use super::{
     compaction::{FORGOTTEN_MISREADING, MAX_HISTORY_BYTES},
     field_enums::list_changed_enum_members,
     pattern_labels::DerivedLabels,
-    reservations::{IncompatibleChange, list_reservations},
+    reservations::{IncompatibleChange, find_last_unreserved_task_deploy, list_reservations},
 };
 use crate::{Bundle, Class, DeployRequest, Guard, GuardId, Method, plan::format_acceptance};
 
@@ -24,6 +24,9 @@ pub struct MessageHistory {
     pub has_senders: bool,
     /// In ascending order of deploys. A message of a deploy that none covers has the deployed signature.
     pub signatures: Vec<EarlierSignature>,
+    /// The last earlier deploy with the `TaskQueue` of release 0.4.0, whose tasks hold no reservations.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub last_unreserved_task_deploy: Option<DeployNumber>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -82,6 +85,7 @@ impl MessageHistory {
         request: &DeployRequest,
     ) -> (Self, Vec<UnreadableMessages>) {
         let (mut history, previous) = (active.schema.messages.clone(), request.get_active_number());
+        history.last_unreserved_task_deploy = find_last_unreserved_task_deploy(active, previous);
         let is_approximate = active.schema.precision == Precision::Approximate;
         let classes: Vec<_> = candidate.classes.iter().map(|class| class.id).collect();
         // Formats 1 and 2 do not show what their predecessors did.

@@ -3,9 +3,11 @@
 //! Each holds a **reservation**: a timer that is cancelled long before it is due. Its message names the class and the method, so
 //! the search for pending messages finds it, and the retirement of a signature delays a new one.
 
+use std::collections::BTreeSet;
+
 use vatline_model::{ClassId, DeployNumber, Message};
 
-use super::{MessageFilter, UnreadableMessages, added_subclasses::list_added_overrides};
+use super::{MessageFilter, MessageHistory, UnreadableMessages, added_subclasses::list_added_overrides};
 use crate::{Bundle, Class, DeployRequest, JOB_CLASS_NAME, JOBS_MODULE_NAME, compute_class_id};
 
 /// The engine stores a cancellable timer to this method as a reservation. Its arguments are a job's class name or a task's
@@ -16,7 +18,9 @@ pub const CURSOR_CLASS_NAME: &str = "VatlineJobCursor";
 pub const VISIT_METHOD: &str = "visitObject";
 /// The number of parameters of [`VISIT_METHOD`] in release 0.4.0, by which the history of signatures shows its deploys.
 const UNRESERVED_VISIT_PARAMETER_COUNT: usize = 3;
-const TASK_QUEUE_CLASS_NAME: &str = "TaskQueue";
+pub(crate) const TASK_QUEUE_CLASS_NAME: &str = "TaskQueue";
+/// The queue's map from an id to a task.
+pub const TASKS_FIELD_NAME: &str = "tasks";
 
 #[derive(Clone, Copy)]
 pub enum ReservationOwner {
@@ -133,6 +137,26 @@ fn find_last_unreserved_deploy(active: &Bundle, number: DeployNumber) -> Option<
             && earlier.signature.parameter_names.len() == UNRESERVED_VISIT_PARAMETER_COUNT
     })?;
     Some(*earlier.messages.deploys.end())
+}
+
+/// Returns the last deploy whose tasks made no reservations. `active` is the deploy `number`.
+pub(super) fn find_last_unreserved_task_deploy(active: &Bundle, number: DeployNumber) -> Option<DeployNumber> {
+    let queue = active.get_class(compute_class_id(TASK_QUEUE_CLASS_NAME))?;
+    if !active.modules[queue.module_index as usize].name.starts_with("vatline:") {
+        return None;
+    }
+    let is_unreserved = queue.get_method(RESERVATION_METHOD).is_none();
+    is_unreserved.then_some(number).or(active.schema.messages.last_unreserved_task_deploy)
+}
+
+impl MessageHistory {
+    /// Returns the class and the name of each reply method in `messages` that a task without a reservation can have.
+    pub(crate) fn list_unreserved_replies(&self, messages: &[UnreadableMessages]) -> BTreeSet<(ClassId, String)> {
+        let filters = messages.iter().map(|messages| &messages.filter);
+        let filters = filters.filter(|filter| Some(*filter.deploys.start()) <= self.last_unreserved_task_deploy);
+        let prefix = ReservationOwner::Task.get_prefix();
+        filters.filter_map(|filter| Some((filter.class, filter.method.strip_prefix(prefix)?.into()))).collect()
+    }
 }
 
 /// Returns the messages that jobs have sent before reservations. A step that handles one under later code makes a reservation.

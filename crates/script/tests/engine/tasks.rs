@@ -1,7 +1,7 @@
 //! Task queues across deploys, and in concurrent async functions.
 
 use vatline_bundle::DeployMode;
-use vatline_model::{ClusterVersion, ErrorCode, Reference, admin::directory::Application};
+use vatline_model::{ClusterVersion, ErrorCode, Reference, SupportedVersions, admin::directory::Application};
 use vatline_value::Value;
 
 use crate::{backfills::describe_bundle, cluster::*, harness::*};
@@ -152,4 +152,42 @@ fn a_subclass_replaces_no_private_method_of_the_queue_of_cluster_version_1() {
     let mut cluster = Cluster { harness, accepted_changes: Vec::new() };
     assert_eq!(run_tasks(&mut cluster, queue), ["mail"]);
     expect_json(cluster.harness.call_on(queue, "getTaskCount", &[]), "0");
+}
+
+#[test]
+fn a_deploy_keeps_the_reply_method_of_a_task_without_a_reservation() {
+    let build_application = |method: &str, other_method: &str, cluster_version| {
+        let members = format!(
+            "count = 0; {method}(id: string, outcome: unknown) {{ this.count += 1; }} {other_method}() {{}}
+             sendMail(queue: Ref<MailQueue>) {{
+               return queue.enqueueTask('reply', {{ replyTo: getRef(this), replyMethod: '{method}' }});
+             }}"
+        );
+        build_queue_application(&members, "", cluster_version)
+    };
+    let try_deploy = |harness: &mut Harness, application: Application| {
+        let plan = harness.plan_deploy(&application, DeployMode::Ordinary, &[])?;
+        harness.perform_dry_run(&plan).map_err(|failure| failure.message)?;
+        let backfill_count = plan.backfills.len();
+        harness.install_application(plan.application);
+        harness.finish_backfill().map(|()| backfill_count).map_err(|failure| failure.message)
+    };
+    let (first, newest) = (ClusterVersion::FIRST, SupportedVersions::THIS_RELEASE.newest);
+    let mut harness = Harness::new("export default class Root extends Persistent {}");
+    try_deploy(&mut harness, build_application("handleMail", "first", first)).unwrap();
+    let queue = harness.call_for_reference("createQueue", &[]);
+    harness.call_on(queue, "enqueueTask", &[parse_json(r#""mail""#)]).unwrap();
+    harness.call("sendMail", &[queue.into()]).unwrap();
+    for (other_method, cluster_version) in [("second", first), ("third", newest), ("fourth", newest), ("fifth", newest)]
+    {
+        let result = try_deploy(&mut harness, build_application("handleResult", other_method, cluster_version));
+        assert!(result.as_ref().is_err_and(|message| message.contains("replyMethod=handleMail")), "{result:?}");
+        try_deploy(&mut harness, build_application("handleMail", other_method, cluster_version)).unwrap();
+    }
+    assert_eq!(try_deploy(&mut harness, build_application("handleMail", "fifth", newest)), Ok(0));
+
+    let mut cluster = Cluster { harness, accepted_changes: Vec::new() };
+    assert_eq!(run_tasks(&mut cluster, queue), ["mail", "reply"]);
+    ["forwardOutcome", "handleMail"].into_iter().for_each(|method| deliver_messages(&mut cluster, method));
+    try_deploy(&mut cluster.harness, build_application("handleResult", "fifth", newest)).unwrap();
 }

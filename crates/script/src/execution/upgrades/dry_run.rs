@@ -2,10 +2,13 @@
 //!
 //! A collection can exceed the limits of one execution. So each execution repeats the upgrade, and checks one page.
 
-use std::rc::Rc;
+use std::{collections::BTreeSet, rc::Rc};
 
-use vatline_bundle::{FieldCheck, FieldShape, format_field_name};
-use vatline_model::{DryRunRequest, DryRunResult, EntryCursor, Key, KeyRange, Scan, UpgradeSample, decode_counter};
+use vatline_bundle::{FieldCheck, FieldShape, TASKS_FIELD_NAME, format_field_name};
+use vatline_model::{
+    ClassId, DryRunRequest, DryRunResult, EntryCursor, ErrorCode, Key, KeyRange, Row, Scan, UpgradeSample,
+    decode_counter,
+};
 use vatline_value::{Value, redact_tokens, split_annotation};
 
 use super::{stored_types::TypeChecker, undeclared_values::UndeclaredValueFinder};
@@ -78,7 +81,11 @@ impl<'r, 'a> DryRun<'r, 'a> {
             UndeclaredValueFinder::new(self.runner, self.instance).verify_unconfirmed_field(field)?;
             let conversion = self.runner.get_class(self.instance).upgrades.get_conversion();
             let options = self.get_entry_options(field);
+            let changed_replies = conversion.map(|conversion| &conversion.changed_replies);
+            let changed_replies =
+                changed_replies.filter(|replies| field.name == TASKS_FIELD_NAME && !replies.is_empty());
             if options.is_none()
+                && changed_replies.is_none()
                 && conversion.is_none_or(|conversion| !conversion.new_properties.contains_key(&field.name))
             {
                 continue;
@@ -94,6 +101,9 @@ impl<'r, 'a> DryRun<'r, 'a> {
             }
             loop {
                 let rows = checker.verify_entries(&collection, field, &scan, options)?;
+                if let Some(replies) = changed_replies {
+                    rows.iter().try_for_each(|(_, row)| self.verify_reply(row, replies))?;
+                }
                 byte_count += rows.iter().map(|(key, row)| key.len() + row.get_byte_count()).sum::<usize>();
                 let Some((key, _)) = rows.last().filter(|_| rows.len() == scan.limit as usize) else { break };
                 if byte_count >= MAX_PAGE_BYTES {
@@ -106,6 +116,27 @@ impl<'r, 'a> DryRun<'r, 'a> {
             }
         }
         Ok(None)
+    }
+
+    /// Fails if the task in `row` holds no reservation, and replies to one of `changed_replies`.
+    fn verify_reply(&self, row: &Row, changed_replies: &BTreeSet<(ClassId, String)>) -> JsResult<()> {
+        let task = self.runner.decode_value(row.get_value().unwrap_or_default())?;
+        let receiver = task.get_named("replyTo")?;
+        if !receiver.is_object() || !task.get_named("reservationTimer")?.is_undefined() {
+            return Ok(());
+        }
+        let reply =
+            (self.runner.require_target(&receiver, "replyTo")?.class, task.get_named("replyMethod")?.to_text()?);
+        if !changed_replies.contains(&reply) {
+            return Ok(());
+        }
+        let message = format!(
+            "the deploy changes or removes the replyMethod={} of the unfinished task with id={}, or its class; keep the \
+             method and its parameters as they are until that task has finished, and give the changed one another name",
+            reply.1,
+            task.get_named("id")?.to_text()?
+        );
+        Err(self.runner.fail(ErrorCode::InvalidValue, message))
     }
 
     /// Returns `None` unless `field` is a collection whose entries the upgrade can leave with another type.
