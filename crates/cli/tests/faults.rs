@@ -110,7 +110,6 @@ async fn promises_hold_while_restarts_change_the_shard_counts() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[ignore = "fails without enough CPU time; see journal/bugs/testing/no-fault-test-with-idle-vats.md"]
 async fn promises_hold_with_idle_vats_on_shards() {
     let local = LocalOptions { node_count: 5, base_port: None, shard_counts: vec![3, 2] };
     assert_promises_hold_on(local, LOAD, &[KillNodeWhileIdle, KillAllWhileIdle, Backup]).await;
