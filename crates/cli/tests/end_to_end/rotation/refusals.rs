@@ -55,30 +55,43 @@ fn read_metric(cluster: &TestCluster, node: u64, name: &str) -> u64 {
 #[test]
 fn no_running_call_commits_with_a_replaced_token_and_the_others_succeed() {
     const SAMPLE_ITERATION_COUNT: f64 = 2e6;
-    let (cluster, [leaked, collector, unrelated]) = start_savings(1);
-    let start_time = Instant::now();
-    assert_eq!(cluster.call(1, &leaked, "withdraw", json!([0, SAMPLE_ITERATION_COUNT])).0, 200);
-    let iteration_count = (SAMPLE_ITERATION_COUNT * 0.3 / start_time.elapsed().as_secs_f64()).round();
-    let calls = [
-        (&leaked, "withdraw", json!([1, iteration_count])),
-        (&collector, "collect", json!([{"$ref": leaked}, 1, iteration_count])),
-        (&unrelated, "withdraw", json!([1, iteration_count])),
-    ];
-    let send_call = |(token, method, arguments): &(&String, &str, Json)| {
-        cluster.post(1, "/v1/call", json!({"ref": token, "method": method, "args": arguments, "timeout_ms": 120_000})).0
-    };
-    let count_executions = || read_metric(&cluster, 1, "vatline_transactions_executions_total");
-    let initial_count = count_executions();
-    thread::scope(|scope| {
-        let threads = Vec::from_iter(calls.iter().cycle().take(9).map(|call| scope.spawn(|| send_call(call))));
-        wait_until(|| count_executions() >= initial_count + 9);
-        let token = cluster.run(&["rotate", "token", &leaked]);
-        let balance = cluster.run(&["query", &token, "getBalance"]);
-        let statuses = Vec::from_iter(threads.into_iter().map(|thread| thread.join().unwrap()));
-        assert_eq!(cluster.run(&["query", &token, "getBalance"]), balance, "statuses={statuses:?}");
-        assert!(statuses.chunks(3).all(|chunk| chunk[2] == 200), "statuses={statuses:?}");
-    });
-    assert_eq!(cluster.run(&["query", &unrelated, "getBalance"]), "97");
+    const MAX_ROUND_COUNT: usize = 8;
+    let (cluster, [mut leaked, collector, unrelated]) = start_savings(1);
+    let mut iteration_count = 0.0;
+    // A slow sample gives calls that all end before the rotation. Such a round shows nothing, and another follows.
+    for round_count in 1..=MAX_ROUND_COUNT {
+        let start_time = Instant::now();
+        assert_eq!(cluster.call(1, &leaked, "withdraw", json!([0, SAMPLE_ITERATION_COUNT])).0, 200);
+        // Each call takes at most 0.3 s of CPU time per round, which stays below the limit of 3 s.
+        iteration_count += (SAMPLE_ITERATION_COUNT * 0.3 / start_time.elapsed().as_secs_f64()).round();
+        let calls = [
+            (&leaked, "withdraw", json!([1, iteration_count])),
+            (&collector, "collect", json!([{"$ref": leaked}, 1, iteration_count])),
+            (&unrelated, "withdraw", json!([1, iteration_count])),
+        ];
+        let send_call = |(token, method, arguments): &(&String, &str, Json)| {
+            let request = json!({"ref": token, "method": method, "args": arguments, "timeout_ms": 120_000});
+            cluster.post(1, "/v1/call", request)
+        };
+        let count_executions = || read_metric(&cluster, 1, "vatline_transactions_executions_total");
+        let initial_count = count_executions();
+        let (token, responses) = thread::scope(|scope| {
+            let threads = Vec::from_iter(calls.iter().cycle().take(9).map(|call| scope.spawn(|| send_call(call))));
+            wait_until(|| count_executions() >= initial_count + 9);
+            let token = cluster.run(&["rotate", "token", &leaked]);
+            let balance = cluster.run(&["query", &token, "getBalance"]);
+            let responses = Vec::from_iter(threads.into_iter().map(|thread| thread.join().unwrap()));
+            assert_eq!(cluster.run(&["query", &token, "getBalance"]), balance, "responses={responses:?}");
+            (token, responses)
+        });
+        assert!(responses.chunks(3).all(|chunk| chunk[2].0 == 200), "responses={responses:?}");
+        assert_eq!(cluster.run(&["query", &unrelated, "getBalance"]), (100 - 3 * round_count).to_string());
+        if responses.iter().any(|(_, body)| body["error"]["code"] == "invalid_reference") {
+            return;
+        }
+        leaked = token;
+    }
+    panic!("no call outlasted the rotation in max_round_count={MAX_ROUND_COUNT} rounds");
 }
 
 #[test]

@@ -80,8 +80,6 @@ fn scans_before_a_large_row_stop_reading_its_block() {
         // The block of the large row does not fit the cache, and this reader cannot read files.
         let scan = Scan::forward(KeyRange { start: get_key(100 * round + 98), end: get_key(100 * round + 99) }, 1);
         let expected = store.scan_rows(TIMELINE, &scan).unwrap();
-        if round == 0 {
-            assert_eq!(store.cached_reader.scan_rows(TIMELINE, &scan).unwrap(), expected);
-        }
+        assert_eq!(store.cached_reader.scan_rows(TIMELINE, &scan).unwrap(), expected, "round={round}");
     }
 }
