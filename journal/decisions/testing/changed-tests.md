@@ -540,7 +540,27 @@ Every new test has an assertion, and those of the simulator are deterministic. T
 | `search_for_the_end_outlasts_a_slow_election`, `uploads_keep_failing_…` | They need real time: a probe within 100 ms in each 1.5 s, and a poll within a state that lasts 1 s. Only a stall of over 1 s fails them | None until one fails |
 
 Another model then applied every remedy above, as the reviewer wrote it, apart from the comparison for idle vats. The check that only throws got another form, since two such jobs now abort.
-The limit of `wait_for_jobs` was not rerun on seeds 300015 and 930000003, nor was the changed script. Still unchanged are the confirmation of `legacy.rs` and the two tests that can pass vacuously.
+The limit of `wait_for_jobs` was not rerun on seeds 300015 and 930000003, nor was the changed script. Still unchanged is the confirmation of `legacy.rs`.
 
-**Weaker, and not reviewed:** `hot_purchase_on_30_nodes_has_bounded_cost` allows 21 trips instead of 20, which is what it now measures. The commit that added the trip is not identified.
-The larger grants of spare vats may have changed the placement. Bisect from 6d5aa8e8, and restore the limit if the trip is no cost of a fix.
+The two tests that could pass vacuously got their remedies later. `no_running_call_commits_with_a_replaced_token_…` repeats with longer calls until one is refused, and fails after 8 rounds.
+It passed 24 runs in the first round, and in the third when two rounds were shortened on purpose. `scans_before_a_large_row_…` compares in each round, and passed 400 runs.
+
+### The trips of a hot purchase on 30 nodes
+
+ad43d56f raised the limit of `hot_purchase_on_30_nodes_has_bounded_cost` from 20 to 21 without a cause. No trip had been added. The [larger grants of spare vats](../../bugs/disks/slow-elections-pass-for-outages.md)
+give each seed another run, and the median of five rounded figures was marginal before and after. This is 8a25e218, with `Shortage::estimate_demand` returning 0 in the first column:
+
+| Median trips of a run | Without those grants | With them |
+|---|---|---|
+| Seeds 1 to 5, rounded | 21, 20, 19, 21, 20 | 21, 19, 21, 20, 21 |
+| Mean of seeds 1 to 30 | 20.28 | 20.22 |
+| Standard deviation; range | 0.60; 18.95 to 21.36 | 0.58; 18.90 to 21.18 |
+| Seeds that round to 21 | 13 | 12 |
+
+So the test was wrong: any change of the schedule could fail it. Its limit is 20 again, for the rounded mean of 30 seeds, which takes about two minutes of CPU time.
+The test on 9 nodes keeps its five seeds and uses their mean, 14.06. Frames, entries and the limit on each seed's deviation are checked as before.
+
+| Added trips | 0 | 0.25 | 0.5 | 1 |
+|---|---|---|---|---|
+| The median of 5 passes, in samples of those 60 runs | 65% | 44% | 16% | 1% |
+| The mean of 30 passes | 99% | 49% | 1% | 0% |

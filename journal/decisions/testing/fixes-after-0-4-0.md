@@ -30,7 +30,12 @@ Two further sittings measured the later fixes in the same way. The first kept no
 | Purchase p50, ms | | | 72.8, 28.2, 26.6 | 35.4, 34.7, 24.0 |
 | Purchase p99, ms | | | 1,154, 58.4, 51.3 | 87.8, 67.3, 60.3 |
 
-The log has grown by 14%, probably because [results of `undefined` are stored](../../bugs/clients/repeat-after-acknowledgement.md). The further elections are not traced; the cluster also ends with up to 150 more timelines, which are spares.
+The log has grown by 14%, probably because [results of `undefined` are stored](../../bugs/clients/repeat-after-acknowledgement.md). The cluster also ends with up to 150 more timelines, which are spares.
+
+The elections are transfers by which busy nodes spread their load: `elections_total` includes them. Spares are elected during the setup, before the measurement. In five runs each of 0.4.0 and 8a25e218 on 4 cores,
+`campaigns_total` and `suspicions_total` did not change during the measurement, and `leadership_transfers_total` grew with the elections. One ran on 9 nodes at 3,000 a second, and four on 3 nodes at 17,000.
+The latter had 50 to 205 elections with 0.4.0 and 140 to 181 since, so the factor of two did not recur; the 12 cores of the table were not repeated. The rules for shedding are unchanged.
+The busiest node that shed reported 42,000 to 60,000 row writes a second with 0.4.0, and 68,000 to 78,000 since. From 60,000 on a node sheds every 4 s instead of every 60 s, which probably explains the table.
 
 ## Open scripts
 
@@ -69,7 +74,6 @@ The log has grown by 14%, probably because [results of `undefined` are stored](.
 
 - No tester has tried the fixes to upgrades in streams, slow elections, the full spool, foreign removals, or the second fixes to races, entry copies and derived types.
 - These tests were not seen failing: the built-in classes before the finalization, the confirmation of a queue's type, the record's search on slow disks, the undone drain alone, two commands for query lists, the repeated rollback, the symbolic link, and the query that starts no transaction.
-- CI has no fault test with idle vats on shards: [the new one](../../bugs/testing/no-fault-test-with-idle-vats.md) is ignored, because it failed on shared cores.
 - The 31 seeded bugs were caught by one binary with a switch for each. The script `mutations/run` itself has not run.
 - About 3,000 fresh seeds have run, and not 100,000. `scripts/demo.sh` passed with a prebuilt binary, without its own build.
 - `handlers_starve_sending_calls` and `inbox_backlog_exhausts_memory`, which are scripts of earlier releases, failed on a busy machine, also with 6d5aa8e8. They need a run on an idle one.

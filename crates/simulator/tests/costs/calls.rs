@@ -46,12 +46,17 @@ fn ordinary_purchase_has_bounded_cost() {
 
 #[test]
 fn hot_purchase_on_9_nodes_has_bounded_cost() {
-    assert_within_bounds(measure_hot_purchase_cost(9), Cost { trip_count: 15.0, frame_count: 18.0, entry_count: 3.9 });
+    assert_within_bounds(
+        measure_hot_purchase_cost(9, 5),
+        Cost { trip_count: 15.0, frame_count: 18.0, entry_count: 3.9 },
+    );
 }
 
 #[test]
 fn hot_purchase_on_30_nodes_has_bounded_cost() {
-    assert_within_bounds(measure_hot_purchase_cost(30), Cost { trip_count: 21.0, frame_count: 22.0, entry_count: 3.5 });
+    // One seed's trips have a standard deviation of 0.6, so five seeds cannot tell 20 from 21.
+    let cost = measure_hot_purchase_cost(30, 30);
+    assert_within_bounds(cost, Cost { trip_count: 20.0, frame_count: 22.0, entry_count: 3.5 });
 }
 
 #[test]
@@ -64,5 +69,8 @@ fn known_issue_ordinary_purchase_has_the_cost_of_release_0_2_0() {
 #[test]
 #[should_panic(expected = "must be from 75 to 100% of max")]
 fn known_issue_hot_purchase_on_9_nodes_has_the_cost_of_release_0_2_0() {
-    assert_within_bounds(measure_hot_purchase_cost(9), Cost { trip_count: 15.0, frame_count: 18.0, entry_count: 3.4 });
+    assert_within_bounds(
+        measure_hot_purchase_cost(9, 5),
+        Cost { trip_count: 15.0, frame_count: 18.0, entry_count: 3.4 },
+    );
 }

@@ -24,6 +24,7 @@ const CLEANUP_TIME: Duration = Duration::from_secs(3);
 const SETUP_CLEANUP_TIME: Duration = Duration::from_secs(150);
 /// The fraction by which a cost on one seed may differ from the median.
 const MAX_SEED_DEVIATION: f64 = 0.125;
+const CONCURRENT_SEED_COUNT: u64 = 5;
 
 #[derive(Debug)]
 pub struct Cost {
@@ -154,7 +155,7 @@ impl Marketplace {
             ((loaded - initial) as f64 - (idle - loaded) as f64) / f64::from(request_count)
         };
         Cost {
-            trip_count: latencies[latencies.len() / 2].div_duration_f64(TRIP_TIME).round(),
+            trip_count: latencies[latencies.len() / 2].div_duration_f64(TRIP_TIME),
             frame_count: subtract_idle(totals.map(|traffic| traffic.frame_count)),
             entry_count: subtract_idle(totals.map(|traffic| traffic.entry_count)),
         }
@@ -179,14 +180,16 @@ pub fn measure_isolated_cost(create_request: fn(Sale) -> Request) -> Cost {
     Marketplace::new(30, false).measure_cost(30, ISOLATED_INTERVAL, create_request)
 }
 
-/// Returns the medians of five seeds, because the costs depend on the nodes of the mirror and the relays.
-/// Each seed must be near them, so their bounds limit it too.
-pub fn measure_hot_purchase_cost(node_count: u32) -> Cost {
-    let costs = measure_seeds(1..6, |seed| {
-        Marketplace::with_seed(seed, node_count, true).measure_cost(3600, HOT_INTERVAL, create_purchase)
-    });
+/// Returns the mean trips, and the median frames and entries, of the seeds from 1 to `seed_count`, because the costs
+/// depend on the nodes of the mirror and the relays. Each seed must be near the medians, so the bounds limit it too.
+pub fn measure_hot_purchase_cost(node_count: u32, seed_count: u64) -> Cost {
+    let measure_seed =
+        |seed| Marketplace::with_seed(seed, node_count, true).measure_cost(3600, HOT_INTERVAL, create_purchase);
+    let first_seeds = (1..=seed_count).step_by(CONCURRENT_SEED_COUNT as usize);
+    let seed_ranges = first_seeds.map(|first| first..(first + CONCURRENT_SEED_COUNT).min(seed_count + 1));
+    let costs = Vec::from_iter(seed_ranges.flat_map(|seeds| measure_seeds(seeds, measure_seed)));
     println!("{costs:?}");
-    let get_median = |get_count: fn(&Cost) -> f64| {
+    let get_checked_median = |get_count: fn(&Cost) -> f64| {
         let mut counts = Vec::from_iter(costs.iter().map(get_count));
         counts.sort_by(f64::total_cmp);
         let median = counts[counts.len() / 2];
@@ -194,10 +197,12 @@ pub fn measure_hot_purchase_cost(node_count: u32) -> Cost {
         assert!(counts.iter().all(is_near_median), "counts={counts:?} exceed max_deviation={MAX_SEED_DEVIATION}");
         median
     };
+    // Only its check is needed. The mean of the trips varies less between sets of seeds.
+    get_checked_median(|cost| cost.trip_count.round());
     Cost {
-        trip_count: get_median(|cost| cost.trip_count),
-        frame_count: get_median(|cost| cost.frame_count),
-        entry_count: get_median(|cost| cost.entry_count),
+        trip_count: costs.iter().map(|cost| cost.trip_count).sum::<f64>() / seed_count as f64,
+        frame_count: get_checked_median(|cost| cost.frame_count),
+        entry_count: get_checked_median(|cost| cost.entry_count),
     }
 }
 
@@ -209,7 +214,8 @@ pub fn create_purchase(sale: Sale) -> Request {
 #[track_caller]
 pub fn assert_within_bounds(actual: Cost, max: Cost) {
     println!("{actual:?}");
-    let [counts, max_counts] = [&actual, &max].map(|cost| [cost.trip_count, cost.frame_count, cost.entry_count]);
+    let [counts, max_counts] =
+        [&actual, &max].map(|cost| [cost.trip_count.round(), cost.frame_count, cost.entry_count]);
     let is_within_bounds = counts.iter().zip(max_counts).all(|(count, max)| (0.75 * max..=max).contains(count));
     assert!(is_within_bounds, "actual={actual:?} must be from 75 to 100% of max={max:?}");
 }
