@@ -188,6 +188,9 @@ pub trait Timelines {
     /// Adds `record` to the open entry, and thereby to the timeline's digest chain.
     fn record_turn(&mut self, timeline: TimelineId, record: TurnRecord);
 
+    /// Stores the wall time of `now` with the turns of the open entry, for point-in-time recovery. It opens no entry.
+    fn set_entry_time(&mut self, _timeline: TimelineId, _now: Now) {}
+
     /// Returns the number of the open entry, and opens an empty one if there is none. Because the entry is proposed
     /// after this call, its commit also proves that this node was still the leader at the time of the call.
     fn request_commit(&mut self, timeline: TimelineId, clock: Timestamp, urgency: Urgency) -> LogEntryNumber;

@@ -5,6 +5,7 @@
 //! 1 clock:u64le turn_count turns:bytes write*   a batch; turns holds `TurnRecord`s in postcard
 //! 2 membership                                  a `Membership` in postcard
 //! 3 entry_count:u32le batch                     a batch whose bytes continue in the next entries, its fragments
+//! 4 clock:u64le offset_ms turn_count ...        a batch with a wall time of `clock - offset_ms`; from cluster version 2
 //! write = kind:u8 key:bytes value:bytes         counts and lengths are LEB128
 //! ```
 //!
@@ -21,6 +22,8 @@ use crate::Membership;
 const BATCH_TAG: u8 = 1;
 const MEMBERSHIP_TAG: u8 = 2;
 const FRAGMENTS_TAG: u8 = 3;
+const TIMED_BATCH_TAG: u8 = 4;
+const NANOSECONDS_PER_MILLISECOND: u64 = 1_000_000;
 /// The usual size of the kind and the two lengths of a write.
 const WRITE_HEADER_BYTES: usize = 3;
 const WELL_FORMED: &str = "a log entry is well-formed";
@@ -48,9 +51,13 @@ impl<'a> Payload<'a> {
     pub fn decode(data: &'a [u8]) -> Self {
         match data.split_first() {
             None => Self::Empty,
-            Some((&BATCH_TAG, remaining)) => {
-                let (clock, content) = remaining.split_first_chunk().expect(WELL_FORMED);
-                Self::Batch(WriteBatchView { clock: Timestamp(u64::from_le_bytes(*clock)), content })
+            Some((&tag @ (BATCH_TAG | TIMED_BATCH_TAG), remaining)) => {
+                let (clock, mut content) = remaining.split_first_chunk().expect(WELL_FORMED);
+                let clock = u64::from_le_bytes(*clock);
+                let offset = (tag == TIMED_BATCH_TAG).then(|| split_length(&mut content) as u64);
+                let time =
+                    offset.map(|offset_ms| Timestamp(clock.saturating_sub(offset_ms * NANOSECONDS_PER_MILLISECOND)));
+                Self::Batch(WriteBatchView { clock: Timestamp(clock), time, content })
             }
             Some((&MEMBERSHIP_TAG, remaining)) => Self::Membership(postcard::from_bytes(remaining).expect(WELL_FORMED)),
             Some((tag, _)) => panic!("log entry has unknown tag={tag}"),
@@ -59,7 +66,7 @@ impl<'a> Payload<'a> {
 }
 
 pub(crate) fn is_batch(data: &[u8]) -> bool {
-    data.first() == Some(&BATCH_TAG)
+    matches!(data.first(), Some(&(BATCH_TAG | TIMED_BATCH_TAG)))
 }
 
 /// Returns the number of entries that the payload starting with the entry `data` takes, and its offset in `data`.
@@ -145,6 +152,8 @@ fn encode_patch(old_row: &Row, new_row: &Row) -> Vec<u8> {
 #[derive(Clone, Copy)]
 pub(crate) struct WriteBatchView<'a> {
     pub clock: Timestamp,
+    /// [`WriteBatch::time`], rounded down.
+    pub time: Option<Timestamp>,
     /// The turns and the writes, which is what the digest covers.
     pub content: &'a [u8],
 }
@@ -185,6 +194,8 @@ struct PendingWrite {
 #[derive(Default)]
 pub(crate) struct WriteBatch {
     pub clock: Timestamp,
+    /// The leader's wall time at the last turn.
+    pub time: Option<Timestamp>,
     writes: Vec<PendingWrite>,
     /// The size of the keys and rows of `writes`.
     write_bytes: usize,
@@ -239,8 +250,12 @@ impl WriteBatch {
 
     /// Appends the part of the payload that precedes the writes.
     fn encode_and_clear_turns(&mut self, output: &mut Vec<u8>) {
-        output.push(BATCH_TAG);
-        output.extend_from_slice(&std::mem::take(&mut self.clock).0.to_le_bytes());
+        let (clock, time) = (std::mem::take(&mut self.clock), self.time.take().filter(|_| self.turn_count > 0));
+        output.push(if time.is_some() { TIMED_BATCH_TAG } else { BATCH_TAG });
+        output.extend_from_slice(&clock.0.to_le_bytes());
+        if let Some(time) = time {
+            append_encoded(output, &clock.0.saturating_sub(time.0).div_ceil(NANOSECONDS_PER_MILLISECOND));
+        }
         append_encoded(output, &std::mem::take(&mut self.turn_count));
         push_bytes(output, &self.turns);
         self.turns.clear();

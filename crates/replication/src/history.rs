@@ -44,6 +44,12 @@ pub struct HistoryEntry<'a> {
 }
 
 impl<'a> HistoryEntry<'a> {
+    /// Returns a wall time of its leader that precedes its commit, and the reading of `clock`. Only an entry with turns has one,
+    /// from cluster version 2.
+    pub fn get_time(&self) -> Option<Timestamp> {
+        if let Payload::Batch(batch) = Payload::decode(self.data) { batch.time } else { None }
+    }
+
     pub fn turns(&self) -> impl Iterator<Item = TurnView<'a>> {
         TurnView::decode_all(match Payload::decode(self.data) {
             Payload::Batch(batch) => batch.get_encoded_turns(),
@@ -78,14 +84,25 @@ impl HistoryRun {
         epoch: Option<u64>,
         turns: impl Iterator<Item = TurnRecord>,
     ) -> Self {
+        Self::from_timed_turns(start, clock, epoch, turns.map(|turn| (turn, None)))
+    }
+
+    /// Like [`Self::from_turns`], with the [time](HistoryEntry::get_time) of each entry.
+    #[doc(hidden)]
+    pub fn from_timed_turns(
+        start: ChainPosition,
+        clock: Timestamp,
+        epoch: Option<u64>,
+        turns: impl Iterator<Item = (TurnRecord, Option<Timestamp>)>,
+    ) -> Self {
         let membership =
             Membership { version: 0, term: 0, members: Default::default(), target: Default::default(), generation: 0 };
         let ChainPosition { entry_index: index, turn_count, digest } = start;
         let mut run =
             EntryRun::new(AppliedState { index, turn_count, digest, clock, ..AppliedState::new(membership.into()) });
-        for turn in turns {
+        for (turn, time) in turns {
             let (mut batch, mut data) = (WriteBatch::default(), Vec::new());
-            batch.clock = turn.timestamp;
+            (batch.clock, batch.time) = (turn.timestamp, time);
             batch.push_turn(&turn, epoch);
             batch.encode_and_clear(&mut data);
             run.put_entry(run.last_index() + 1, 1, &data);

@@ -17,6 +17,6 @@
 The checker of the fault tests no longer lifts its limit of 1 s near a fault.
 
 **Limit.** If the leader fails before its next upload, nothing tells a commit after TIME from one before it that followed a jump of that node's clock. Omitting the entry could lose an acknowledged call,
-so the cut extends to it, and thus at most to the failure. A jump between the two headers is as ambiguous. Only a commit time in each entry would decide both; that changes the format of the log, and was not built.
+so the cut extends to it, and thus at most to the failure. A jump between the two headers is as ambiguous. Only a commit time in each entry would decide both; [a later fix](until-has-later-calls-after-leader-failure.md) has added one for the failure.
 
 **Tests.** `a_waiting_call_of_a_former_leader_does_not_move_the_cut` failed before. `detects_recovery_that_a_slow_request_does_not_excuse` has the stricter checker.

@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 use vatline_model::{NodeId, Timestamp};
 use vatline_replication::{CaptureHeader, HistoryRun};
 
-use super::progress::Point;
+use super::{former_leaders::EntryClock, progress::Point};
 
 pub fn get_offset(header: &CaptureHeader) -> i64 {
     header.clock.0.wrapping_sub(header.time.0) as i64
@@ -59,7 +59,7 @@ impl Interval {
         run: &HistoryRun,
         leader_term: Option<u64>,
         time: Timestamp,
-        mut add_former_entry: impl FnMut(u64, Timestamp),
+        mut add_former_entry: impl FnMut(u64, EntryClock),
     ) -> Timestamp {
         let min_offset = self.get_offset_range().0;
         let (earliest_clock, latest_clock) = (add_offset(time, min_offset), self.find_max_clock(time));
@@ -80,7 +80,12 @@ impl Interval {
             let is_before_time = clock <= earliest_clock || (steady_clock < clock && clock <= latest_clock);
             required_clock = required_clock.max(match turn_time {
                 Some(turn_time) if turn_time <= time && leader_term != term => {
-                    add_former_entry(entry.term, clock.min(leader_clock));
+                    let clock_at_time = entry.get_time().map_or(clock, |entry_time| {
+                        Timestamp(clock.0.saturating_sub(entry_time.0.saturating_sub(time.0)))
+                    });
+                    let entry_clock =
+                        EntryClock { clock: clock.min(leader_clock), without_headers: clock_at_time.min(leader_clock) };
+                    add_former_entry(entry.term, entry_clock);
                     continue;
                 }
                 Some(turn_time) if turn_time <= time => clock.min(leader_clock),

@@ -213,6 +213,13 @@ impl Timelines for Replicator {
         }
     }
 
+    fn set_entry_time(&mut self, timeline: TimelineId, now: Now) {
+        if self.context.active_version >= vatline_model::ClusterVersion::SECOND {
+            let time = Timestamp(self.get_wall_time(now).as_nanos() as u64);
+            self.with_leader(timeline, |leader, _| leader.batch.iter_mut().for_each(|batch| batch.time = Some(time)));
+        }
+    }
+
     fn request_commit(&mut self, timeline: TimelineId, clock: Timestamp, urgency: Urgency) -> LogEntryNumber {
         self.with_leader(timeline, |leader, context| leader.request_commit(context, timeline, clock, urgency))
     }

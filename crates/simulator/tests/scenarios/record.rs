@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use vatline_model::{Key, KeyRange, KeySpace, NodeId, Row, TimelineId, Timelines, Timestamp, TurnView};
+use vatline_model::{ClusterVersion, Key, KeyRange, KeySpace, NodeId, Row, TimelineId, Timelines, Timestamp, TurnView};
 use vatline_simulator::{
     Simulation,
     cluster::{ClusterOptions, Crash, WALL_CLOCK_ORIGIN},
@@ -74,6 +74,37 @@ fn turns_have_the_agreed_time_during_and_after_a_clock_error() -> TestResult {
     };
     let origin = WALL_CLOCK_ORIGIN + error;
     [origin - error, origin + error, origin].into_iter().try_for_each(|leader_origin| check_call(leader_origin, origin))
+}
+
+#[test]
+fn entries_with_turns_have_the_agreed_time_from_the_second_version() -> TestResult {
+    for version in [ClusterVersion::FIRST, ClusterVersion::SECOND] {
+        let mut options = ClusterOptions::new(3);
+        options.settings.directory.supported_versions.newest = version;
+        let mut simulation = Simulation::new(1, options);
+        simulation.deploy(3)?;
+        let leader = simulation.find_leader(A)?;
+        simulation.set_wall_clock_origin(leader, WALL_CLOCK_ORIGIN + Duration::from_secs(600));
+        simulation.run_for(Duration::from_secs(2))?;
+        let start_time = WALL_CLOCK_ORIGIN + simulation.time();
+        let (_, task) = simulation.submit_call(A, vec![append(A, 0)]);
+        expect_commit(&mut simulation, task)?;
+        let expected = start_time - Duration::from_millis(100)..WALL_CLOCK_ORIGIN + simulation.time();
+        simulation.run_for(Duration::from_secs(1))?;
+        for node in simulation.cluster.list_nodes() {
+            let replicator = simulation.cluster.get_machine(node).get_node().unwrap().replicator();
+            let history = replicator.copy_recent_history(A, 0, Timestamp(0), usize::MAX).unwrap();
+            let entries = history.sealed_runs.iter().chain([&history.open_run]).flat_map(|run| run.entries());
+            let time = entries.filter(|entry| entry.turns().next().is_some()).last().unwrap().get_time();
+            let is_expected = time.map(|time| expected.contains(&Duration::from_nanos(time.0)));
+            assert_eq!(
+                is_expected,
+                (version == ClusterVersion::SECOND).then_some(true),
+                "time={time:?} of node={node}"
+            );
+        }
+    }
+    Ok(())
 }
 
 #[test]

@@ -321,6 +321,7 @@ impl Leader {
 
     pub(super) fn finish_recorder(&mut self, host: &mut Host, mut recorder: TurnRecorder) {
         recorder.finish_footprint(host.timelines);
+        host.timelines.set_entry_time(self.timeline, host.now);
         if let Some(application) = self.large_footprints.as_mut().and_then(|large| large.applications.front_mut()) {
             application.recorder.append_successor(recorder);
         }

@@ -42,7 +42,8 @@ impl Random {
 #[derive(Clone, Default)]
 struct Vat {
     captured: ChainPosition,
-    turns: Vec<TurnRecord>,
+    /// Each with the time of its entry.
+    turns: Vec<(TurnRecord, Option<Timestamp>)>,
 }
 
 struct Model {
@@ -52,6 +53,8 @@ struct Model {
     offset_ms: u64,
     /// By how much the wall clocks of all nodes are ahead.
     clock_error_ms: i64,
+    /// Those of cluster version 1 have none.
+    has_entry_times: bool,
     history: HistoryId,
     vats: [Vat; 3],
     /// The next object of each running node.
@@ -70,6 +73,7 @@ impl Model {
             time_ms: 0,
             offset_ms: 0,
             clock_error_ms: 0,
+            has_entry_times: false,
             history: HistoryId::default(),
             vats: Default::default(),
             next_ids: BTreeMap::new(),
@@ -110,7 +114,7 @@ impl Model {
 
     fn build_run(&self, timeline: usize) -> HistoryRun {
         let Vat { captured, turns } = &self.vats[timeline];
-        HistoryRun::from_turns(*captured, Timestamp(0), None, turns.iter().cloned())
+        HistoryRun::from_timed_turns(*captured, Timestamp(0), None, turns.iter().cloned())
     }
 
     fn get_position(&self, timeline: usize) -> ChainPosition {
@@ -146,7 +150,8 @@ impl Model {
             error: None,
             details: encode_turn_time(self.get_wall_time_ms() - delay_ms)[..].into(),
         };
-        self.vats[1..].iter_mut().for_each(|vat| vat.turns.push(turn.clone()));
+        let time = self.has_entry_times.then(|| Timestamp(self.get_wall_time_ms() * 1_000_000));
+        self.vats[1..].iter_mut().for_each(|vat| vat.turns.push((turn.clone(), time)));
         self.transfer_times_ms.push(self.time_ms);
     }
 

@@ -175,6 +175,40 @@ fn a_waiting_call_of_a_former_leader_does_not_move_the_cut() {
     assert_exact_recovery(&model, 4600, "after the commit");
 }
 
+/// Nodes 1 and 2 fail after the commit of a call of `duration_ms` at 5400 ms, before which the hybrid clock has jumped by `jump_ms`. They
+/// upload its entries after a restart, and no header has the jump.
+fn fail_leaders_after_slow_call(duration_ms: u64, jump_ms: u64, has_entry_times: bool) -> Model {
+    let mut model = Model { has_entry_times, ..Model::start_with_backup() };
+    model.run_for(1900);
+    (1..=3).for_each(|node| model.upload_object(node, |_| {}));
+    (model.time_ms, model.offset_ms) = (5400, jump_ms);
+    model.commit_transfer(duration_ms);
+    model.offset_ms = 0;
+    model.time_ms += jump_ms;
+    model.start_node(1);
+    model.start_node(2);
+    for (node, term) in [(3, 1), (1, 2), (2, 2), (3, 2), (1, 2), (2, 2), (3, 2)] {
+        model.time_ms += 100;
+        model.upload_object(node, |index| {
+            index.reports.iter_mut().flat_map(|(_, report)| report).for_each(|report| report.term = term);
+        });
+    }
+    model
+}
+
+#[test]
+fn a_slow_call_of_a_failed_leader_moves_the_cut_only_if_it_has_committed() {
+    for (duration_ms, jump_ms) in [(900, 0), (900, 25), (900, 500), (10, 500), (900, HOUR_MS)] {
+        println!("duration_ms={duration_ms}, jump_ms={jump_ms}");
+        let model = fail_leaders_after_slow_call(duration_ms, jump_ms, true);
+        let model_without_times = fail_leaders_after_slow_call(duration_ms, jump_ms, false);
+        for time_ms in [4450, 4600, 5395, 5399, 5400, 5401, 5450] {
+            assert_exact_recovery(&model, time_ms, "with the times of the entries");
+            model_without_times.recover(RecoveryTarget::Time(convert_ms(time_ms))).unwrap();
+        }
+    }
+}
+
 /// The first object of a series has the header of the last inherited spool file, if no capture has preceded it.
 #[test]
 fn an_inherited_header_after_a_restart_is_no_step_of_the_clocks() {
