@@ -95,7 +95,11 @@ impl Runner<'_> {
     pub(super) fn pin_queued_reads(&self, frame: &Frame, map: &Attachment, key: &Key) {
         let mut queue = frame.queue.borrow_mut();
         for index in queue.take_read_indexes(self.races.get_running_strand(frame), map.index, key) {
-            let Operation::Collection { operation, .. } = &mut queue.tasks[index].operation else { continue };
+            let task = &mut queue.tasks[index];
+            let Operation::Collection { operation, .. } = &mut task.operation else { continue };
+            // It sees the writes of the strands that were started since its submission, which is against call order.
+            self.races.run_at_position(frame, task.position, || self.record_map_read(map, operation));
+            // It misses those of the calls that are queued before it, which can have its position if they precede the log.
             self.record_map_read(map, operation);
             let read = self.write_history.pin_read(std::mem::replace(operation, CollectionOperation::GetSize));
             *operation = CollectionOperation::Pinned(Box::new(read));

@@ -124,3 +124,64 @@ fn concurrent_updates_of_one_entry_have_the_result_of_some_order_or_abort() {
     assert!(mismatches.is_empty(), "{}", mismatches.join("\n"));
     assert!(commit_count > case_count / 2, "commit_count={commit_count} of case_count={case_count}");
 }
+
+#[test]
+fn a_pending_read_has_its_result_in_call_order_or_aborts() {
+    let mut harness = Harness::new(
+        "export default class Root extends Persistent {
+           map = new PersistentMap<number, number>();
+           async write(key: number, value: number) { this.map.set(key, value); }
+           async runSteps(steps: any, isSequential: boolean) {
+             const { map } = this, self = getRef(this), results = [];
+             for (const [value, [name, key]] of steps.entries()) {
+               if (name === 'set') map.set(key, value);
+               else if (name === 'delete') map.delete(key);
+               else if (name === 'awaitedHelper') await this.write(key, value);
+               else {
+                 const promise = name === 'helper' ? this.write(key, value) : name === 'call' ? self.write(key, value)
+                   : name === 'scan' ? map.scan() : map[name](key);
+                 results.push(isSequential ? await promise : promise);
+               }
+             }
+             return [await Promise.all(results), await map.scan()];
+           }
+           reset() { this.map.set(1, -1); this.map.delete(2); }
+           async run(steps: any, mode: string) {
+             if (mode === 'job') return (await Promise.all([this.runSteps(steps, false)]))[0];
+             return await this.runSteps(steps, mode === 'sequential');
+           }
+         }",
+    );
+    let choices = [
+        ("get", 1),
+        ("has", 2),
+        ("getSize", 0),
+        ("scan", 0),
+        ("set", 1),
+        ("set", 2),
+        ("delete", 1),
+        ("awaitedHelper", 1),
+        ("awaitedHelper", 2),
+        ("helper", 2),
+        ("call", 2),
+    ];
+    let (mut mismatches, mut commit_count, case_count) = (Vec::new(), 0, choices.len().pow(4));
+    for case in 0..case_count {
+        let steps = [0, 1, 2, 3].map(|index| choices[case / choices.len().pow(index) % choices.len()]);
+        let json = format!("[{}]", steps.map(|(name, key)| format!("[{name:?}, {key}]")).join(", "));
+        let [expected, results @ ..] = ["sequential", "method", "job"].map(|mode| {
+            harness.expect_success("reset");
+            (mode, harness.call("run", &[parse_json(&json), mode.into()]))
+        });
+        for (mode, result) in results {
+            match result {
+                Ok(_) if result == expected.1 => commit_count += 1,
+                Err(failure) if failure.code == ErrorCode::UnawaitedCall => {}
+                _ => mismatches.push(format!("mode={mode}, steps={json}, result={result:?}")),
+            }
+        }
+    }
+    println!("commit_count={commit_count}, mismatch_count={}", mismatches.len());
+    assert!(mismatches.is_empty(), "{:#?}", &mismatches[..mismatches.len().min(10)]);
+    assert!(commit_count > case_count, "commit_count={commit_count} of 2 * case_count={case_count}");
+}

@@ -288,6 +288,15 @@ impl<'a> RaceDetector<'a> {
         self.with_log(frame, |state| state.get_log().position = position);
     }
 
+    /// Runs `action`, whose accesses belong to the operation that was submitted at `position`, ahead of that operation.
+    pub fn run_at_position(&self, frame: &Frame, position: Position, action: impl FnOnce()) {
+        let replace_position =
+            |position| self.with_log(frame, |state| std::mem::replace(&mut state.get_log().position, position));
+        let running_position = replace_position(position);
+        action();
+        running_position.and_then(replace_position);
+    }
+
     /// Must follow each operation of `frame`.
     #[inline]
     pub fn leave_operation(&self, frame: &Frame) {
