@@ -7,6 +7,7 @@
 mod clock;
 mod datagrams;
 mod detour;
+mod handshake_times;
 mod pacing;
 
 use std::{
@@ -79,11 +80,23 @@ pub(crate) struct Dialer {
     tls: Arc<rustls::ClientConfig>,
     datagram_sockets: DatagramSockets,
     losses: LossMonitor,
+    handshake_times: Mutex<handshake_times::HandshakeTimes>,
+}
+
+impl Dialer {
+    pub fn get_min_outage_delay(&self) -> Duration {
+        self.handshake_times.lock().get_min_outage_delay()
+    }
 }
 
 impl From<Arc<rustls::ClientConfig>> for Dialer {
     fn from(tls: Arc<rustls::ClientConfig>) -> Self {
-        Self { tls, datagram_sockets: DatagramSockets::default(), losses: LossMonitor::default() }
+        Self {
+            tls,
+            datagram_sockets: DatagramSockets::default(),
+            losses: LossMonitor::default(),
+            handshake_times: Mutex::default(),
+        }
     }
 }
 
@@ -303,18 +316,22 @@ impl Connection {
 
     /// Performs the TLS handshake, and queues the hello.
     async fn open_stream(self: &Arc<Self>) -> io::Result<(TlsStream<TcpStream>, Option<Arc<DatagramSocket>>)> {
-        let Connector { tls: Dialer { tls, datagram_sockets, losses }, hello, .. } = &*self.connector;
+        let Connector { tls: Dialer { tls, datagram_sockets, losses, handshake_times }, hello, .. } = &*self.connector;
         let server_name = format!("node-{}.vatline", self.node);
         let name = ServerName::try_from(server_name.clone()).expect("a valid DNS name");
         let dial_address = |address: String| {
             let (connector, name) = (TlsConnector::from(tls.clone()), name.clone());
             Box::pin(async move {
+                let start_time = Instant::now();
                 let socket = TcpStream::connect(address).await?;
+                handshake_times.lock().record_tcp_handshake();
                 socket.set_nodelay(true)?;
                 // A kernel without the option only reports the progress of an upload later.
                 #[cfg(target_os = "linux")]
                 let _ = socket2::SockRef::from(&socket).set_tcp_notsent_lowat(MAX_UNSENT_BYTES as u32);
-                connector.connect(name, socket).await
+                let result = connector.connect(name, socket).await;
+                handshake_times.lock().record_tls_handshake(start_time.elapsed());
+                result
             })
         };
         let address = self.get_address();

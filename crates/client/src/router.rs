@@ -326,7 +326,8 @@ impl Router {
     /// before it.
     pub fn is_unavailable(&self, timeline: TimelineId, time: Instant) -> bool {
         self.table.lock().routes.get(&timeline).and_then(|route| route.outage).is_some_and(|outage| {
-            outage.duration >= UNAVAILABILITY_DELAY && outage.last_search_time + SEARCH_STEP_TIMEOUT >= time
+            let delay = UNAVAILABILITY_DELAY.max(self.connector.tls.get_min_outage_delay());
+            outage.duration >= delay && outage.last_search_time + SEARCH_STEP_TIMEOUT >= time
         })
     }
 

@@ -43,6 +43,12 @@ export interface PreparedCall<Result> {
   send(): Promise<Result>;
 }
 
+/** The prepared calls of both clients. It is not part of their API. */
+export interface ExtendableCall<Result> extends PreparedCall<Result> {
+  /** Applies from the next `send`. */
+  doubleTimeout(): void;
+}
+
 /** The methods of an object, each of which returns a call without sending it. */
 export type CallPreparer<Target> = {
   readonly [Name in keyof Target as CallableName<Name>]-?: Target[Name] extends (...args: infer Args) => infer Result

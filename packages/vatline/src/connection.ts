@@ -7,6 +7,7 @@ import { connect, type SecureContext, type TLSSocket } from "node:tls";
 
 import { ByteWriter } from "./bytes.js";
 import type { Failure } from "./errors.js";
+import type { HandshakeTimes } from "./handshake-times.js";
 import { NodeClock } from "./node-clock.js";
 import {
   MAX_FRAME_BYTES,
@@ -56,6 +57,7 @@ export interface ConnectionObserver {
 export interface HandshakeSettings {
   secureContext: SecureContext;
   hello: Buffer;
+  handshakeTimes: HandshakeTimes;
 }
 
 export class Connection {
@@ -217,7 +219,7 @@ export class Connection {
   }
 
   #dialAddress(address: string): void {
-    const separator = address.lastIndexOf(":");
+    const [separator, startTime] = [address.lastIndexOf(":"), performance.now()];
     const socket = connect({
       host: address.slice(0, separator).replace(/^\[|\]$/g, ""),
       port: Number(address.slice(separator + 1)),
@@ -232,6 +234,12 @@ export class Connection {
     };
     // Only the timers of requests keep the process alive.
     socket.unref().setNoDelay(true);
+    socket.on("connect", () => {
+      const { handshakeTimes } = this.#settings;
+      const recordEnd = () => handshakeTimes.recordTlsHandshake(performance.now() - startTime);
+      handshakeTimes.recordTcpHandshake();
+      socket.on("secureConnect", recordEnd).on("error", recordEnd);
+    });
     socket.on("secureConnect", () => {
       if (!this.#dialingSockets.has(socket)) return;
       if (this.#socket) return this.#disconnect("the node answers only on a new connection");

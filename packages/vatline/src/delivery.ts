@@ -131,7 +131,7 @@ class Delivery {
       return (this.#checkTime = now + SLOW_RESPONSE_DELAY_MS);
     }
     this.#joinSearch();
-    if (this.#canRefuse() && this.#route.isUnavailable(this.#startTime)) {
+    if (this.#canRefuse() && this.router.isUnavailable(this.#route, this.#startTime)) {
       void this.router.monitorOutage(this.#route);
       this.#finish(new RefusedError(this.router.describeOutage(this.#route)));
     }

@@ -1,6 +1,6 @@
 // Calls whose id is fixed before they are sent.
 
-import type { PreparedCall } from "./api.js";
+import { validateTimeout, type ExtendableCall } from "./api.js";
 import { CallProgress, type SentKeys } from "./call-progress.js";
 import { convertFailedResponse, deliverRequest } from "./delivery.js";
 import { RefusedError, ResultExpiredError, TimeoutError, UnresolvedError, VatlineError, mayFollowRotation } from "./errors.js";
@@ -18,11 +18,11 @@ export interface CallContext {
   decodeResult(encoded: Buffer): unknown;
 }
 
-export class Call implements PreparedCall<unknown> {
+export class Call implements ExtendableCall<unknown> {
   readonly #context: CallContext;
   readonly #invocation: Invocation;
   readonly #isRetained: boolean;
-  readonly #timeoutMs: number;
+  #timeoutMs: number;
   readonly #callerId: TransactionId | undefined;
   /**
    * Held only while it is revealed or a node may have it. Calls that wait to be sent again would otherwise split the runs
@@ -63,6 +63,10 @@ export class Call implements PreparedCall<unknown> {
       throw error;
     });
     return this.#answer;
+  }
+
+  doubleTimeout(): void {
+    this.#timeoutMs = validateTimeout(2 * this.#timeoutMs);
   }
 
   #allocateId(): TransactionId {

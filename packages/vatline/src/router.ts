@@ -12,6 +12,7 @@ import { createSecureContext } from "node:tls";
 import type { ClientConfig } from "./config.js";
 import { Connection, type HandshakeSettings } from "./connection.js";
 import type { Failure } from "./errors.js";
+import { HandshakeTimes } from "./handshake-times.js";
 import { encodeAcknowledgement, encodeHello, encodeTopologyRequest, type Response, type Topology } from "./protocol.js";
 import { sleep, waitAtMost } from "./timing.js";
 
@@ -95,12 +96,6 @@ export class Route {
     durationMs += Math.min(now - lastSearchTime, MAX_SEARCH_DURATION_MS);
     this.outage = { durationMs, lastSearchTime: now };
   }
-
-  /** Returns true after a long outage, according to a search that ended after `time` or just before it. */
-  isUnavailable(time: number): boolean {
-    const { durationMs = 0, lastSearchTime = 0 } = this.outage ?? {};
-    return durationMs >= UNAVAILABILITY_DELAY_MS && lastSearchTime + SEARCH_STEP_TIMEOUT_MS >= time;
-  }
 }
 
 export class Router {
@@ -123,7 +118,7 @@ export class Router {
 
   constructor(config: ClientConfig, session: Buffer, operatorCredential: string | undefined) {
     const secureContext = createSecureContext({ ca: config.ca_certificate, minVersion: "TLSv1.3" });
-    this.#handshakeSettings = { secureContext, hello: encodeHello(operatorCredential) };
+    this.#handshakeSettings = { secureContext, hello: encodeHello(operatorCredential), handshakeTimes: new HandshakeTimes() };
     this.#session = session;
     // Clients start at different seeds.
     this.#nextNodeIndex = session.readUInt16LE();
@@ -166,6 +161,13 @@ export class Router {
   /** Tries once to learn the addresses of all nodes. */
   fetchNodes(): Promise<void> {
     return this.#fetchPage(this.chooseConnection(), 0, 0);
+  }
+
+  /** Returns true after a long outage, according to a search that ended after `time` or just before it. */
+  isUnavailable(route: Route, time: number): boolean {
+    const { durationMs = 0, lastSearchTime = 0 } = route.outage ?? {};
+    const delayMs = Math.max(UNAVAILABILITY_DELAY_MS, this.#handshakeSettings.handshakeTimes.getMinOutageDelayMs());
+    return durationMs >= delayMs && lastSearchTime + SEARCH_STEP_TIMEOUT_MS >= time;
   }
 
   findLeader(timeline: number): number | undefined {

@@ -3,13 +3,15 @@
 // A live query wakes it, so it never polls. It claims and reports in rounds, each with as many batches as there is work or room for.
 
 import type { Ref, WatchedRef } from "../types/index.js";
-import type { CallPreparer, PreparedCall, WatchOptions } from "./api.js";
+import type { CallPreparer, ExtendableCall, PreparedCall, WatchOptions } from "./api.js";
 import { shareErrorClass } from "./builds.js";
 import { computeRetryDelay, sleepUnlessAborted, waitForCallback } from "./cancellation.js";
 import { VatlineError, isTransient } from "./errors.js";
 import type { ClaimedTask, TaskOutcome, TaskQueue, TaskReport } from "./tasks.js";
 
 const MAX_BATCH_SIZE = 64;
+/** With the default timeout, the largest claim then arrives at 0.25 Mbit/s. */
+const MAX_TIMEOUT_DOUBLING_COUNT = 4;
 
 /** Throw it from a task handler to end the task as `failed`. After any other error, the task runs again. */
 export class TaskFailure extends Error {
@@ -195,11 +197,14 @@ export class TaskWorker<Input, Output> {
     }
   }
 
-  /** Repeats a call under its id, or under a new one if an outage has aborted it. */
+  /** Repeats a call under its id, or under a new one if an outage has aborted it. A slow link can need a longer timeout. */
   #commitCall<Result>(signal: AbortSignal, prepareCall: () => PreparedCall<Result>): Promise<Result | undefined> {
-    let call: PreparedCall<Result> | undefined;
+    let [call, timeoutCount] = [undefined as PreparedCall<Result> | undefined, 0];
     return this.#retryRequest(signal, async (error) => {
-      if (error?.code === "timeout") await this.#verifyAccess(signal);
+      if (error?.code === "timeout") {
+        await this.#verifyAccess(signal);
+        if (++timeoutCount <= MAX_TIMEOUT_DOUBLING_COUNT) (call as ExtendableCall<Result>).doubleTimeout();
+      }
       return (call = error?.isRetryable ? call! : prepareCall()).send();
     });
   }

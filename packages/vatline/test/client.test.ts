@@ -209,6 +209,25 @@ test("an idle client repeats a failed acknowledgement only on a ready connection
   assert.equal(requestMock.callCount(), 1);
 });
 
+test("the slow handshake of a distant client is no outage", async (context) => {
+  const config = await loadClientConfig(clusterDirectory);
+  async function* delayChunks(chunks: AsyncIterable<Buffer>) {
+    for await (const chunk of chunks) yield await sleep(500, chunk);
+  }
+  const proxy = createServer((socket) => {
+    pipeline(socket, connect(Number(config.seeds[0]!.address.split(":")[1]), "127.0.0.1"), delayChunks, socket, () => {});
+  });
+  const seeds = [{ id: 1, address: await listenOnFreePort(context, proxy) }];
+  const router = new Router({ ...config, seeds }, Buffer.alloc(16), undefined);
+  context.after(() => router.close());
+  const isUnavailableAfter = (durationMs: number) => {
+    return router.isUnavailable(Object.assign(router.getRoute(1), { outage: { durationMs, lastSearchTime: 0 } }), 0);
+  };
+  assert.equal(isUnavailableAfter(1500), true);
+  await router.getConnection(1)!.connect();
+  assert.deepEqual([3000, 60_000].map(isUnavailableAfter), [false, true]);
+});
+
 test("an argument keeps its holes and missing prototypes", async () => {
   const sparse = Object.assign(Array(5), { 1: Object.create(null), 4: Object.assign(Array(2), { 1: bank }) });
   assert.deepEqual(await bank.describeShapes(bank, [sparse, sparse[4], sparse[1], {}]), ["1,4", "1", "no prototype", ""]);

@@ -23,3 +23,24 @@ test("a worker whose token is replaced during a claim rejects", async () => {
   await assert.rejects(worker.consumeTasks(), { code: "invalid_reference" });
   assert.equal(claimCount, 1);
 });
+
+test("a worker gets a claim whose transfer takes longer than the client's timeout", async () => {
+  const [stop, inputs] = [new AbortController(), [] as unknown[]];
+  let [timeoutMs, claimCount] = [10_000, 0];
+  const claim = {
+    doubleTimeout: () => (timeoutMs *= 2),
+    send: async () => {
+      if (++claimCount === 4) stop.abort();
+      if (timeoutMs < 30_000) throw new TimeoutError("no answer", "claim");
+      return { tasks: [{ id: "1", attempt: 1, input: "large" }], hasMore: false };
+    },
+  };
+  async function* getReadyPosition() {
+    yield 1;
+  }
+  const calls = { claimTasks: () => claim, reportTasks: () => ({ send: async () => {} }) };
+  const client = { prepareCall: () => calls, watch: () => ({ getReadyPosition }) };
+  const handleTask = (input: unknown) => void inputs.push(input);
+  await new TaskWorker(client as never, () => false, undefined as never, handleTask, { signal: stop.signal }).consumeTasks();
+  assert.deepEqual({ inputs, claimCount }, { inputs: ["large"], claimCount: 3 });
+});

@@ -629,3 +629,10 @@ async fn deploy_expects_no_version_from_a_node_that_is_cut_off_from_the_director
     let error = cluster.create_client().deploy(application).await.unwrap_err();
     assert!(error.to_string().contains("version=2"), "{error}");
 }
+
+#[tokio::test]
+async fn slow_handshakes_of_a_distant_client_are_no_outage() {
+    let cluster = MockCluster::start(LED_BY_1).await;
+    cluster.state.lock().handshake_delay = Duration::from_millis(600);
+    assert_eq!(send_call(&cluster.create_client()).await, Ok(Value::Array(vec![])));
+}

@@ -2,7 +2,7 @@
 
 import type { Ref, WatchedRef } from "../../types/index.js";
 import { DEFAULT_TIMEOUT_MS, createProxy, validateTimeout } from "../api.js";
-import type { CallOptions, CallPreparer, ClientOptions, Outcome, PreparedCall, WatchOptions } from "../api.js";
+import type { CallOptions, CallPreparer, ClientOptions, ExtendableCall, Outcome, WatchOptions } from "../api.js";
 import { iterateUntilAborted } from "../cancellation.js";
 import { AbortedError, RefusedError, ResultExpiredError, TimeoutError, UnresolvedError, isTransient } from "../errors.js";
 import { TaskWorker, type ConsumeOptions, type TaskHandler } from "../task-worker.js";
@@ -98,8 +98,8 @@ export class BrowserClient {
     for await (const answer of this.#watches.readAnswers(request, timeoutMs, signal)) yield this.#readResult(answer);
   }
 
-  #createCall(invocation: Invocation, options: CallOptions): PreparedCall<unknown> {
-    const timeoutMs = validateTimeout(options.timeoutMs ?? this.#timeoutMs);
+  #createCall(invocation: Invocation, options: CallOptions): ExtendableCall<unknown> {
+    let timeoutMs = validateTimeout(options.timeoutMs ?? this.#timeoutMs);
     const id = options.id ?? this.#allocateId(invocation.ref);
     const call = { id, mayHaveEffect: false };
     let result: Promise<unknown> | undefined;
@@ -111,7 +111,7 @@ export class BrowserClient {
         throw error;
       }
     };
-    return { id, send: () => (result ??= fetchResult()) };
+    return { id, send: () => (result ??= fetchResult()), doubleTimeout: () => void (timeoutMs = validateTimeout(2 * timeoutMs)) };
   }
 
   #allocateId(token: string): string {
