@@ -31,4 +31,4 @@ Three new forms of `a_relayed_check_never_oversells`, and `a_total_of_complete_u
 - A split job is missed, as in 0.4.0, if its receiver only reads what the invalidating function has changed, or follows that function only through a third one.
 - `pMap([fillOrder()], async (count) => count || await fillSmallerOrder())` can abort, unlike in 0.4.0: it has the accesses of a check and its sale. So can a total that the orders use too.
   `known_issue_a_fallback_after_a_refused_order_aborts` shows the first.
-- `pMap([limit(check)], sell)` and a synchronous mapper that passes a check on still oversell, as in 0.4.0 (`open/recent/check_through_two_packages_oversells`). [The fix that was tried](check-through-two-packages-oversells.md) adds aborts like that of the fallback.
+- [A later fix](check-through-two-packages-oversells.md) covers `pMap([limit(check)], sell)` and a synchronous mapper that passes a check on, and adds aborts like that of the fallback.

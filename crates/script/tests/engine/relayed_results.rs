@@ -28,6 +28,8 @@ const RELAYS: &[&str] = &[
     "sellIf(pMap([1, 2], check).then((answers) => answers.every(Boolean)))",
     "pMap([check()], async (isOk) => { if (isOk) await sell(); })",
     "pMap([check()], (isOk) => isOk && sell())",
+    "pMap([limit(check)], async (isOk) => { if (isOk) await sell(); })",
+    "sellIf(pMap([check()], (isOk) => isOk).then((answers) => answers.every(Boolean)))",
     "limit(sellIf, check())",
     "mutex(sellIf, check())",
     "((promise) => limit(() => sellIf(promise)))(check())",
@@ -134,20 +136,17 @@ fn known_issue_a_check_or_a_sale_that_is_no_async_call_oversells_through_a_packa
 }
 
 #[test]
-fn known_issue_a_check_oversells_through_p_limit_into_p_map_or_through_a_synchronous_mapper() {
-    let forms = [
-        "pMap([limit(check)], async (isOk) => { if (isOk) await sell(); })",
-        "sellIf(pMap([check()], (isOk) => isOk).then((answers) => answers.every(Boolean)))",
-    ];
-    let mut harness = deploy_forms(&forms);
-    for index in 0..forms.len() {
-        expect_json(run_jobs(&mut harness, index, &[[0, 2, 1, 1], [1, 2, 1, 1]]), "-1");
-    }
+fn known_issue_a_check_oversells_through_p_map_into_p_limit() {
+    let mut harness =
+        deploy_forms(&["pMap([check()], (isOk) => limit(async (isOk) => { if (isOk) await sell(); }, isOk))"]);
+    let oversells =
+        |jobs: &Vec<_>| run_jobs(&mut harness, 0, jobs).is_ok_and(|stock| stock.to_json().as_f64() < Some(0.0));
+    assert!(generate_cases().iter().any(oversells));
 }
 
-/// These jobs permit backorders. They have the accesses and values of the previous test, but their result is the sequential one.
+/// These jobs permit backorders, so they are correct. They have the accesses and values of a check and its sale.
 #[test]
-fn jobs_whose_check_stays_true_commit_through_p_limit_into_p_map_or_through_a_synchronous_mapper() {
+fn known_issue_jobs_whose_check_stays_true_abort_through_p_limit_into_p_map_or_through_a_synchronous_mapper() {
     let check = "async () => { const isTracked = this.stock !== null; await pause(firstPause); return isTracked; }";
     let forms = [
         format!("pMap([limit({check})], async (isOk) => {{ if (isOk) await sell(); }})"),
@@ -155,7 +154,11 @@ fn jobs_whose_check_stays_true_commit_through_p_limit_into_p_map_or_through_a_sy
     ];
     let mut harness = deploy_forms(&forms.each_ref().map(String::as_str));
     for index in 0..forms.len() {
-        expect_json(run_jobs(&mut harness, index, &[[0, 2, 1, 1], [1, 2, 1, 1]]), "-1");
+        expect_failure(
+            run_jobs(&mut harness, index, &[[0, 2, 1, 1], [1, 2, 1, 1]]),
+            ErrorCode::UnawaitedCall,
+            "race on",
+        );
     }
 }
 

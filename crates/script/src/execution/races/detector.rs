@@ -27,6 +27,8 @@ pub struct RaceDetector<'a> {
     is_recording: Cell<bool>,
     /// The identity of an async function that the host is about to call and wait for.
     awaited_function: Cell<Option<usize>>,
+    /// The last result of [`Self::get_time`] without a `state`.
+    initial_time: Cell<u32>,
     /// `None` until a frame gets a log. From then on, the objects in fields are watched.
     state: RefCell<Option<Box<State>>>,
 }
@@ -125,6 +127,7 @@ impl<'a> RaceDetector<'a> {
             has_queued_call: Cell::new(false),
             is_recording: Cell::new(false),
             awaited_function: Cell::new(None),
+            initial_time: Cell::new(0),
             state: RefCell::new(None),
         }
     }
@@ -148,7 +151,7 @@ impl<'a> RaceDetector<'a> {
                 for instance in self.tables.instances.borrow().iter() {
                     instance.list_touched_fields().iter().flat_map(|(_, value)| value).for_each(Value::watch);
                 }
-                Box::default()
+                Box::new(State { time: self.initial_time.get(), ..State::default() })
             });
             if state.logs.last().is_none_or(|log| log.frame_depth != frame.depth) {
                 state.logs.push(FrameLog { id: state.time, frame_depth: frame.depth, ..FrameLog::default() });
@@ -201,9 +204,15 @@ impl<'a> RaceDetector<'a> {
         strand
     }
 
-    /// Returns a time above 0 between the starts of the existing strands and those of later ones.
+    /// Returns a new time above 0 between the starts of the existing strands and those of later ones.
     pub fn get_time(&self) -> u32 {
-        self.state.borrow().as_ref().map_or(1, |state| state.time)
+        let mut state = self.state.borrow_mut();
+        let Some(state) = state.as_mut() else {
+            self.initial_time.update(|time| time + 1);
+            return self.initial_time.get();
+        };
+        state.time += 1;
+        state.time
     }
 
     /// See [`crate::quickjs::Host::get_branch_time`].
