@@ -1,6 +1,6 @@
 # After a leader's failure, `restore --until TIME` had calls that began after TIME
 
-**Found by** a tester, which is a model: `open/recent/until_has_later_calls_after_leader_failure`. It was the limit of [an earlier fix](until-has-later-calls-after-leader-change.md).
+**Found by** a tester, which is a model: `until_has_later_calls_after_leader_failure`. It was the limit of [an earlier fix](until-has-later-calls-after-leader-change.md).
 
 **Symptom.** A call of 0.25 s spanned TIME, and its leader was killed before its next upload. The recovery had the 13 to 17 calls that another vat had begun and committed during that call.
 
