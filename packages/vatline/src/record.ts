@@ -7,6 +7,7 @@
 // last one, or else from any node, or else from the archive.
 
 import type { ErrorCode } from "../types/index.js";
+import type { Connection } from "./connection.js";
 import { RefusedError, VatlineError } from "./errors.js";
 import { MAX_ACTIVATED_VAT_COUNT, compareIdleVats, listIdleVats, type IdleReport } from "./idle-vats.js";
 import { encodeAdminRequest, encodeForwardRequest, getHost } from "./protocol.js";
@@ -17,6 +18,9 @@ import { sleep, waitAtMost } from "./timing.js";
 const POLL_TIMEOUT_MS = 1000;
 /** For a node that answers pings, since asking others instead would multiply the work. A silent one is disconnected earlier. */
 const READ_TIMEOUT_MS = 60_000;
+/** A read gets that time again while its connection receives more than pings. The 64 pages of a step then arrive at 0.6 Mbit/s. */
+const MAX_READ_EXTENSION_COUNT = 15;
+const MIN_EXTENSION_BYTES = 256 << 10;
 /** Covers an election. */
 const LEADER_TIMEOUT_MS = 3000;
 /** How long the search for the end waits for leaders, and for prepared transactions to become turns. */
@@ -185,6 +189,16 @@ function isRetryable(error: unknown): boolean {
 
 function isOverloaded(error: unknown): boolean {
   return error instanceof VatlineError && error.code === "overloaded";
+}
+
+/** A page can be queued behind others on a slow link, where a second request would only add to that queue. */
+async function waitForResponse<Response>(connection: Connection | undefined, response: Promise<Response>, timeoutMs: number) {
+  const countBytes = () => (connection?.firstHop ?? connection)?.receivedByteCount ?? 0;
+  for (let extensionCount = timeoutMs === READ_TIMEOUT_MS ? MAX_READ_EXTENSION_COUNT : 0; ; extensionCount--) {
+    const byteCount = countBytes();
+    const result = await waitAtMost(timeoutMs, response.then((value) => ({ value })));
+    if (result || extensionCount === 0 || countBytes() < byteCount + MIN_EXTENSION_BYTES) return result?.value;
+  }
 }
 
 function describeUnknownEnd(timeline: number, cause: string): RefusedError {
@@ -579,7 +593,7 @@ export class RecordFollower {
     const connection = this.#router.getConnection(getHost(node));
     const body = node === getHost(node) ? encodeAdminRequest(request) : encodeForwardRequest(node, encodeAdminRequest(request));
     const exchange = async () => (connection && (await this.#router.connectToNode(connection)) ? connection.exchange(body) : undefined);
-    const response = await waitAtMost(timeoutMs, exchange());
+    const response = await waitForResponse(connection, exchange(), timeoutMs);
     if (response?.type === "admin") return JSON.parse(prepareText(response.json));
     if (response?.type === "refused") throw new RefusedError(response.failure);
     const message = `cannot read the record of node=${getHost(node)}: ${connection?.error ?? `no answer within timeout_ms=${timeoutMs}`}`;

@@ -13,6 +13,7 @@ import { setTimeout as sleep } from "node:timers/promises";
 import type { Persistent } from "vatline";
 import { Client, getToken, loadClientConfig, type RecordCursor, type Ref } from "vatline/client";
 
+import { Connection } from "../dist/connection.js";
 import { RecordFollower } from "../dist/record.js";
 import { Router } from "../dist/router.js";
 import { BINARY, findFreePorts } from "./local-cluster.js";
@@ -165,6 +166,29 @@ async function waitForEndCursor(): Promise<RecordCursor> {
     if (cursor) return cursor;
   }
 }
+
+test("a follower does not request a page again while its connection is receiving", async (context) => {
+  const cursor = await waitForEndCursor();
+  await shop.addTrack("Slow");
+  const [setRealTimeout, exchange, readTimeouts] = [setTimeout, Connection.prototype.exchange, [] as (() => void)[]];
+  context.mock.method(globalThis, "setTimeout", (callback: () => void, delayMs: number) => {
+    if (delayMs === 60_000) readTimeouts.push(callback);
+    return setRealTimeout(callback, delayMs);
+  });
+  let [readCount, concurrentReadCount] = [0, undefined as Promise<number> | undefined];
+  context.mock.method(Connection.prototype, "exchange", async function (this: Connection, body: Buffer) {
+    const isFirstRead = body.includes('"read":') && ++readCount === 1;
+    const response = await exchange.call(this, body);
+    if (isFirstRead) {
+      (this.firstHop ?? this).receivedByteCount += 1 << 20;
+      for (const expireRead of readTimeouts.splice(0)) expireRead();
+      await (concurrentReadCount = sleep(10).then(() => readCount));
+    }
+    return response;
+  });
+  await client.followRecord({ cursor, timelines: [1] }).next();
+  assert.equal(await concurrentReadCount, 1);
+});
 
 test("a follower does not continue its backlog after a rollback", async () => {
   const track = await shop.addTrack("Original");
