@@ -80,6 +80,7 @@
 - [`restore --until TIME` omitted acknowledged calls after a jump of the hybrid clock](backup/until-extrapolates-across-clock-jump.md)
 - [A later start with a clock that was behind moved `restore --until TIME`, or made it fail](backup/until-follows-later-wrong-clock.md)
 - [After a change of leader, `restore --until TIME` had calls that began after TIME](backup/until-has-later-calls-after-leader-change.md)
+- [After a leader's failure, `restore --until TIME` had calls that began after TIME](backup/until-has-later-calls-after-leader-failure.md)
 - [`restore --until TIME` stopped where all clocks had been ahead, and went on where they had been behind](backup/until-stops-at-clock-step.md)
 
 ## clients
@@ -116,6 +117,7 @@
 - [A repeat was reported as refused, and the call committed](clients/repeat-reported-as-refused.md)
 - [A timeout of a few milliseconds blamed a healthy timeline](clients/short-timeout-blames-timeline.md)
 - [One slow client delayed the watches of all others](clients/slow-client-delays-other-watches.md)
+- [A slow link looked like an outage](clients/slow-link-looks-like-outage.md)
 - [A declined task repeated for ever](clients/task-failure-never-ends.md)
 - [The TypeScript client kept its process alive, or ended it](clients/typescript-client-and-its-process.md)
 - [A watch delivered an equal value again during a rolling upgrade](clients/watch-repeats-value-in-upgrade.md)
@@ -126,6 +128,7 @@
 
 - [Additions to bounded counters committed although each serial order violates a bound](concurrency/additions-rely-on-interleaving.md)
 - [Opposite transfers read their counters, so their calls conflicted](concurrency/bounds-check-reads-counters.md)
+- [A check oversells through two packages, or through a synchronous mapper](concurrency/check-through-two-packages-oversells.md)
 - [An earlier `set` of a map overwrote a later one](concurrency/earlier-map-write-overwrites-later-one.md)
 - [Three concurrent updates of a map entry lost one](concurrency/early-map-write-loses-update.md)
 - [Equal labels accepted a race that the counts had rejected](concurrency/equal-labels-hide-local-value.md)
@@ -138,6 +141,7 @@
 - [A long call aborted as a race](concurrency/long-call-aborts-reordered-writes.md)
 - [Ordinary uses of a running balance aborted as a race](concurrency/lost-label-aborts-correct-call.md)
 - [A migration committed the sequential value of a racing local variable](concurrency/migration-commits-sequential-local-value.md)
+- [A pending read of a map returned the write of a helper that was called later](concurrency/pending-read-sees-later-helper.md)
 - [The race detector let a right be sold twice](concurrency/race-detector-misses.md)
 - [A read next to the end of a concurrent function was not checked](concurrency/read-next-to-join.md)
 - [The race check missed a read through a prototype](concurrency/read-through-prototype.md)
@@ -175,6 +179,7 @@
 - [A deploy changed the method of a running job or of a pending task](deploys/deploy-changes-method-of-job-or-task.md)
 - [A deploy left the entries of a former member, or made a member unusable](deploys/deploy-orphans-or-freezes-index-members.md)
 - [A deploy removed the class of a task's `replyTo`, and the task ran for ever](deploys/deploy-removes-reply-class.md)
+- [A deploy removed the reply method of a task of 0.4.0](deploys/deploy-removes-reply-of-earlier-task.md)
 - [A deploy recreated a destroyed root](deploys/deploy-revives-root.md)
 - [The deploy check trusted migrations that did not do the work](deploys/deploy-trusts-migration.md)
 - [A deploy relied on a leader's uncommitted rows](deploys/deploy-trusts-uncommitted-rows.md)
@@ -247,6 +252,7 @@
 - [A property changed to another enum of its field](deploys/property-changes-to-sibling-enum.md)
 - [A query failed with an exception that its object's `migrate` throws in no transaction](deploys/query-trusts-upgrade-in-memory.md)
 - [A deploy changed the input of one queue unnoticed if another queue kept that type](deploys/queue-input-matches-another-queue.md)
+- [A finished step of `migrate` ran again after its condition had risen](deploys/raised-condition-repeats-step.md)
 - [A raised version was taken for a rollback](deploys/raised-version-as-rollback.md)
 - [A step that recomputed a stale nested property aborted](deploys/recomputed-property-aborts.md)
 - [The unchanged source over release 0.2.0 was refused with the remedy to deploy it first](deploys/refusal-names-unchanged-source.md)
@@ -280,6 +286,7 @@
 - [A stale value replaced the initializer of a new field](deploys/stale-value-replaces-initializer.md)
 - [The check of `migrate` missed a call of `super.migrateX()`, and whitespace in a string](deploys/step-check-misses-edits.md)
 - [A copy of a stale element counted as its replacement](deploys/step-copies-stale-element.md)
+- [A new step in an override or in another file deployed without a version, and never ran](deploys/step-in-override-is-unchecked.md)
 - [A step left a stale key whose value it had emptied](deploys/step-leaves-stale-key.md)
 - [An object missed a step if an earlier release had deployed the version that it skipped](deploys/step-of-earlier-release-is-skipped.md)
 - [A step that only read a stale field counted as recomputing it](deploys/step-reads-stale-field.md)
@@ -288,6 +295,7 @@
 - [An idle object misses a step that only calls or sends](deploys/step-without-field-write-is-missed.md)
 - [A stored deploy that a node could not install was reported as refused](deploys/stored-deploy-reported-as-refused.md)
 - [A call on a hot object set a timer for a method that a deploy was removing](deploys/streamed-timer-escapes-retirement.md)
+- [Before the finalization, a subclass replaced a private method of `TaskQueue`](deploys/subclass-overrides-private-method-of-queue.md)
 - [`super.migrate` skipped or repeated the step of a base class](deploys/super-migrate-skips-step.md)
 - [A task that was enqueued during a dry run stopped its queue](deploys/task-during-deploy-stops-queue.md)
 - [The input type of a task queue could never change](deploys/task-type-cannot-change.md)
@@ -539,6 +547,7 @@
 - [A snapshot replaced a refuted replica that had later commits](replication/snapshot-replaces-newer-replica.md)
 - [A stalled shard moved its clock ahead by the stall](replication/stall-moves-clock-ahead.md)
 - [A node with a stalled checkpoint kept leading, and refused all writes](replication/stalled-checkpoint.md)
+- [On two nodes, a timer that was set on a clock that was behind fires early after its correction](replication/timer-early-after-correction-of-two-clocks.md)
 - [A cluster of two nodes did not detect the step of a clock](replication/two-node-clock-step.md)
 - [A timeline with two voters never recovered from the loss of one](replication/two-voters.md)
 - [A wrong clock that only one peer contradicted fired timers](replication/unconfirmed-clock-fires-timers.md)
