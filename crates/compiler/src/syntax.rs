@@ -14,6 +14,13 @@ pub(crate) fn get_annotation<'a>(
     annotation.as_ref().map(|annotation| &annotation.type_annotation)
 }
 
+pub(crate) fn get_declaration<'a, 'b>(statement: &'b Statement<'a>) -> Option<&'b Declaration<'a>> {
+    match statement {
+        Statement::ExportDeclaration(export) => Some(&export.declaration),
+        _ => statement.as_declaration(),
+    }
+}
+
 /// Iterates over the static and instance fields of `class`.
 pub(crate) fn list_fields<'a, 'b>(class: &'b Class<'a>) -> impl Iterator<Item = &'b PropertyDefinition<'a>> {
     class.body.body.iter().filter_map(|element| match element {

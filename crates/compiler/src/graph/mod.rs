@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use oxc::{allocator::Allocator, ast::ast::*, semantic::SemanticBuilder};
 use vatline_bundle::{JOB_FUNCTIONS_MODULE, JOBS_MODULE_NAME, RUNTIME_EXPORTS, RUNTIME_MODULE};
 
-use self::module::{API_MODULE_NAME, Binding, EMBEDDED_MODULES};
+use self::module::{API_MODULE_NAME, Binding, EMBEDDED_MODULES, is_package_path};
 pub(crate) use self::module::{Definition, Meaning, SourceFile, SourceModule};
 use crate::{CompileError, TEST_MODULE, diagnostics::Report, sources::Sources, syntax::list_fields};
 
@@ -37,6 +37,8 @@ impl<'a> Graph<'a> {
         let (mut reports, mut syntax_report) = (Vec::new(), Report::default());
         let mut names = vec![sources.get_entry_name()];
         let mut modules = Vec::new();
+        // The modules from `first_import_type_index` on are reached only through an `import("...")` in a type.
+        let (mut first_import_type_index, mut scanned_count) = (usize::MAX, 0);
         while let Some(name) = names.get(modules.len()) {
             let mut report = Report::default();
             let file = SourceFile::read(allocator, sources, name).unwrap_or_else(|error| {
@@ -54,17 +56,12 @@ impl<'a> Graph<'a> {
                     parsed.diagnostics.into_vec().into_iter().chain(analyzed.diagnostics.into_vec()),
                 );
             }
-            if !file.is_in_package() && !program.source_text.is_empty() {
+            if !file.is_in_package() && modules.len() < first_import_type_index && !program.source_text.is_empty() {
                 // A syntax error could hide a persistent class.
                 syntax_report.append(std::mem::take(&mut report));
             }
 
-            let mut find_module_index = |name: String| {
-                names.iter().position(|known| *known == name).unwrap_or_else(|| {
-                    names.push(name);
-                    names.len() - 1
-                })
-            };
+            let mut find_module_index = |name: String| add_module_name(&mut names, name);
             let (mut dependencies, mut type_dependencies) = (BTreeMap::new(), BTreeMap::new());
             for (source, kind) in program.body.iter().filter_map(get_import_source) {
                 let specifier = source.value.as_str();
@@ -109,6 +106,7 @@ impl<'a> Graph<'a> {
                 statements: program.body.iter().filter(|item| has_effect(item)).collect(),
                 dependencies,
                 type_dependencies,
+                import_type_dependencies: BTreeMap::new(),
                 bindings: BTreeMap::new(),
                 exports: BTreeMap::new(),
                 star_exports: Vec::new(),
@@ -121,12 +119,26 @@ impl<'a> Graph<'a> {
             if names.len() == modules.len() && std::mem::take(&mut adds_jobs) {
                 names.push(JOBS_MODULE_NAME.into());
             }
+            if names.len() == modules.len() {
+                first_import_type_index = first_import_type_index.min(modules.len());
+                for module in modules[scanned_count..].iter_mut().filter(|module| !module.file.is_in_package()) {
+                    for specifier in module.list_import_types() {
+                        let name = sources.resolve_import(&module.file.name, specifier, Meaning::Type).ok();
+                        if let Some(name) =
+                            name.filter(|name| !is_package_path(name) && !specifier.starts_with(RUNTIME_MODULE))
+                        {
+                            module.import_type_dependencies.insert(specifier, add_module_name(&mut names, name));
+                        }
+                    }
+                }
+                scanned_count = modules.len();
+            }
             if names.len() == modules.len() && names.last().is_some_and(|name| name != API_MODULE_NAME) {
                 names.push(API_MODULE_NAME.into());
             }
         }
         let mut graph = Self { modules };
-        graph.mark_code();
+        graph.mark_code(first_import_type_index);
         let mut report = syntax_report;
         reports
             .into_iter()
@@ -139,13 +151,17 @@ impl<'a> Graph<'a> {
     }
 
     /// Marks the entry module, those with persistent classes, and what they import as values. A class that is only
-    /// mentioned as a type can still have stored objects.
-    fn mark_code(&mut self) {
+    /// mentioned as a type can still have stored objects, if it is in the first `imported_module_count` modules.
+    fn mark_code(&mut self, imported_module_count: usize) {
         let has_class = |module: &&SourceModule<'a>| {
             module.list_definitions().any(|(_, definition)| matches!(definition, Definition::Class(index, class) if self.is_persistent(index, class)))
         };
-        let mut pending_indexes: Vec<usize> =
-            self.modules.iter().filter(has_class).map(|module| module.index).chain([0]).collect();
+        let mut pending_indexes: Vec<usize> = self.modules[..imported_module_count]
+            .iter()
+            .filter(has_class)
+            .map(|module| module.index)
+            .chain([0])
+            .collect();
         let linked_indexes = self.find_linked_scripts();
         for module in &mut self.modules {
             module.is_library = (module.file.is_in_package()
@@ -225,6 +241,13 @@ impl<'a> Graph<'a> {
         let mut definitions =
             self.modules[index].bindings.keys().filter_map(|name| self.resolve_name(index, name, Meaning::Value));
         definitions.any(|definition| definition.get_module_index() == Some(source_index))
+    }
+
+    /// Returns whether a `declare module` of the application can extend the interface `name` of the module at `index`.
+    pub fn is_augmented(&self, index: usize, name: &str) -> bool {
+        let modules = self.modules.iter().filter(|module| !module.is_library);
+        let mut specifiers = modules.flat_map(|module| module.list_augmented_modules(name));
+        specifiers.any(|specifier| specifier.starts_with('.') != self.modules[index].is_library)
     }
 
     /// Returns the values that the module at `index` exports, by name.
@@ -396,6 +419,14 @@ impl<'a> Graph<'a> {
             self.resolve_binding(index, Binding::Imported { specifier, name: Some(name) }, meaning, visited)
         })
     }
+}
+
+/// Returns the index of `name` in `names`.
+fn add_module_name(names: &mut Vec<String>, name: String) -> usize {
+    names.iter().position(|known| *known == name).unwrap_or_else(|| {
+        names.push(name);
+        names.len() - 1
+    })
 }
 
 fn has_effect(statement: &Statement) -> bool {

@@ -5,13 +5,18 @@ use std::collections::BTreeMap;
 use oxc::{
     allocator::Allocator,
     ast::ast::*,
+    ast_visit::{Visit, walk},
     parser::{ParseOptions, Parser, ParserReturn},
     semantic::Scoping,
     span::{SourceType, Span},
 };
 use vatline_model::ClusterVersion;
 
-use crate::{CompileError, sources::Sources, syntax::get_annotation};
+use crate::{
+    CompileError,
+    sources::Sources,
+    syntax::{get_annotation, get_declaration},
+};
 
 /// The name of the declaration file of the module "vatline".
 pub(super) const API_MODULE_NAME: &str = "vatline:api.d.ts";
@@ -66,7 +71,7 @@ impl<'a> SourceFile<'a> {
     }
 
     pub fn is_in_package(&self) -> bool {
-        self.name.split('/').any(|segment| segment == "node_modules")
+        is_package_path(&self.name)
     }
 
     pub fn parse(&self, allocator: &'a Allocator) -> ParserReturn<'a> {
@@ -78,6 +83,10 @@ impl<'a> SourceFile<'a> {
     pub fn get_line(&self, offset: usize) -> usize {
         self.text.bytes().take(offset).filter(|byte| *byte == b'\n').count() + 1
     }
+}
+
+pub(super) fn is_package_path(name: &str) -> bool {
+    name.split('/').any(|segment| segment == "node_modules")
 }
 
 /// What a top-level name denotes. The index is that of the declaring module.
@@ -153,6 +162,8 @@ pub(crate) struct SourceModule<'a> {
     pub dependencies: BTreeMap<&'a str, usize>,
     /// The declaration files of those dependencies that are JavaScript.
     pub type_dependencies: BTreeMap<&'a str, usize>,
+    /// The index of the module that each `import("...")` in a type denotes, unless one of the two is in a package.
+    pub import_type_dependencies: BTreeMap<&'a str, usize>,
     pub(super) bindings: BTreeMap<&'a str, Vec<Binding<'a>>>,
     pub(super) exports: BTreeMap<&'a str, Binding<'a>>,
     pub(super) star_exports: Vec<&'a str>,
@@ -189,6 +200,30 @@ impl<'a> SourceModule<'a> {
                 _ => None,
             })
         })
+    }
+
+    /// Returns the specifiers of the `import("...")` in its types.
+    pub(super) fn list_import_types(&self) -> Vec<&'a str> {
+        struct SpecifierCollector<'a>(Vec<&'a str>);
+        impl<'a> Visit<'a> for SpecifierCollector<'a> {
+            fn visit_ts_import_type(&mut self, import: &TSImportType<'a>) {
+                self.0.push(import.source.value.as_str());
+                walk::walk_ts_import_type(self, import);
+            }
+        }
+        let mut collector = SpecifierCollector(Vec::new());
+        collector.visit_program(self.program);
+        collector.0
+    }
+
+    /// Returns the specifier of each `declare module` that extends an interface with that `name`.
+    pub fn list_augmented_modules(&self, name: &str) -> Vec<&'a str> {
+        let is_extension = |statement: &Statement| matches!(get_declaration(statement), Some(Declaration::TSInterfaceDeclaration(part)) if part.id.name == name);
+        let specifiers = self.program.body.iter().filter_map(|statement| {
+            let Declaration::TSExternalModuleDeclaration(external) = get_declaration(statement)? else { return None };
+            external.body.as_ref()?.body.iter().any(is_extension).then_some(external.id.value.as_str())
+        });
+        specifiers.collect()
     }
 
     /// Returns the last declaration of the name of `function`, which has the body if it is overloaded.

@@ -17,7 +17,7 @@ use super::{GuardBuilder, Scope, Slot, Syntax, declarations::find_local_variable
 use crate::{
     classes::{get_class_name, get_member_name},
     graph::{Definition, Graph, Meaning},
-    syntax::{get_annotation, list_fields, list_methods, list_parameter_properties},
+    syntax::{get_annotation, get_declaration, list_fields, list_methods, list_parameter_properties},
 };
 
 /// A persistent class with the index of its module.
@@ -335,7 +335,12 @@ impl<'a> SourceCollector<'a, '_> {
         let Some(definition) = definition else { return false };
         match definition {
             _ if definition.get_module_index().is_some_and(|index| self.graph.modules[index].is_library) => {
-                self.uses_library = true
+                self.uses_library = true;
+                if let Definition::Interface(index, interface) = definition
+                    && self.graph.is_augmented(index, &interface.id.name)
+                {
+                    self.add_nested_declarations(&interface.id.name);
+                }
             }
             Definition::Global("ReturnType") => self.may_use_results = true,
             Definition::Class(index, class) if self.graph.is_persistent(index, class) => self.add_class((index, class)),
@@ -462,13 +467,6 @@ impl<'a> SourceCollector<'a, '_> {
     }
 }
 
-fn get_declaration<'a, 'b>(statement: &'b Statement<'a>) -> Option<&'b Declaration<'a>> {
-    match statement {
-        Statement::ExportDeclaration(export) => Some(&export.declaration),
-        _ => statement.as_declaration(),
-    }
-}
-
 fn get_primitive_type_name(value: &Expression) -> Option<&'static str> {
     match value {
         Expression::BooleanLiteral(_) => Some("boolean"),
@@ -531,6 +529,27 @@ impl<'a> Visit<'a> for SourceCollector<'a, '_> {
             self.add_members(class, None, self.member_detail);
         }
         walk::walk_ts_type(self, annotation);
+    }
+
+    fn visit_ts_import_type(&mut self, import: &TSImportType<'a>) {
+        let dependencies = &self.graph.modules[self.module_index].import_type_dependencies;
+        if let Some(&index) = dependencies.get(import.source.value.as_str()).filter(|_| self.includes_members) {
+            let mut qualifier = import.qualifier.as_ref();
+            while let Some(TSImportTypeQualifier::QualifiedName(name)) = qualifier {
+                self.add_member_name(&name.right.name, self.member_detail);
+                qualifier = Some(&name.left);
+            }
+            let definitions = [Meaning::Type, Meaning::Value].map(|meaning| match qualifier {
+                Some(TSImportTypeQualifier::Identifier(id)) => {
+                    self.graph.resolve_export(index, id.name.as_str(), meaning)
+                }
+                _ => None,
+            });
+            if definitions.map(|definition| self.add_definition(definition)) == [false; 2] {
+                self.add_definition(Some(Definition::Namespace(Some(index))));
+            }
+        }
+        walk::walk_ts_import_type(self, import);
     }
 
     fn visit_ts_signature(&mut self, signature: &TSSignature<'a>) {

@@ -35,6 +35,11 @@ impl<'a> GuardBuilder<'a, '_> {
                 }
                 vec![definition]
             }
+            Some(Definition::Interface(index, interface))
+                if self.is_exact && self.graph.is_augmented(index, &interface.id.name) =>
+            {
+                return Err("a `declare module` extends it".into());
+            }
             Some(Definition::Interface(index, interface)) => {
                 // Declarations of one name merge.
                 let mut parts = Vec::new();

@@ -128,3 +128,31 @@ fn a_bundle_grows_only_by_the_removed_names_with_the_number_of_versions() {
     // Each name has two characters and a length.
     assert_eq!(byte_counts[1] + 6 * 3, byte_counts[7]);
 }
+
+#[test]
+fn a_type_behind_an_import_type_or_in_a_module_augmentation_is_compared() {
+    let augmentation =
+        "import type { Price } from './types'; declare module './types' { interface Price { cents: number } }";
+    for (declarations, entry_type, types) in [
+        ("", "import('./types').Price", "export interface Price { cents: number }"),
+        ("", "typeof import('./types').price", "export const price = { cents: 5 };"),
+        ("", "import('./types').Prices", "export type Prices = import('./other').Price[];"),
+        ("", "import('./types').Price", "export * from './other';"),
+        (augmentation, "Price", "export interface Price { id: string }"),
+    ] {
+        let compile_edit = |old: &str, new: &str| {
+            let item = format_item(&format!("a = new PersistentList<{entry_type}>();"));
+            let other = "import { Persistent } from 'vatline';
+                         export interface Price { cents: number } export class Unused extends Persistent { fee = 1; }";
+            let [entry, types, other] =
+                [&*format_module(&format!("{declarations} {item}")), types, other].map(|text| text.replace(old, new));
+            compile_files(&[("app.ts", &entry), ("types.ts", &types), ("other.ts", &other)])
+        };
+        let active = Deploy::from_application(compile_edit("fee", "fee"), 1);
+        // Release 0.4.0 deploys no class of such a file.
+        assert_eq!(active.application.classes.len(), 2);
+        assert!(!active.plan_application(&compile_edit("fee", "tax"), &[]).unwrap().has_backfill());
+        let refusal = active.plan_application(&compile_edit("cents", "mills"), &[]).err();
+        assert!(refusal.is_some_and(|refusal| refusal.contains("Item.a changes from")), "{entry_type}: {types}");
+    }
+}
