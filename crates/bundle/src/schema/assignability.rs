@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use vatline_model::ClassId;
 
-use super::{Bound, Content, FieldOrigin, FieldShape, ValueType};
+use super::{Bound, Content, FieldOrigin, FieldShape, ValueType, string_patterns::is_within_pattern};
 use crate::{Guard, GuardId};
 
 /// No value is nested more deeply, with one union at each level.
@@ -314,7 +314,11 @@ impl<'a> Comparison<'a> {
             (Boolean, _) => expects(&Boolean) || (expects(&BooleanLiteral(true)) && expects(&BooleanLiteral(false))),
             (literal @ BooleanLiteral(_), _) => expects(literal) || expects(&Boolean),
             (literal @ NumberLiteral(_), _) => expects(literal) || expects(&Number),
-            (literal @ (StringLiteral(_) | StringPattern(_)), _) => expects(literal) || expects(&String),
+            (literal @ (StringLiteral(_) | StringPattern(_)), _) => {
+                expects(literal)
+                    || expects(&String)
+                    || expected_type.iter_members(expected).any(|(_, member)| is_within_pattern(literal, member))
+            }
             (literal @ BigIntLiteral(_), _) => expects(literal) || expects(&BigInt),
             (primitive @ (Undefined | Null | Number | BigInt | String | Bytes | Date | Opaque(_)), _) => {
                 expects(primitive)

@@ -14,6 +14,7 @@ mod messages;
 mod pattern_labels;
 mod removed_properties;
 mod reservations;
+mod string_patterns;
 
 use std::{
     collections::{BTreeMap, BTreeSet},

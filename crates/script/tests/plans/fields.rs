@@ -156,3 +156,33 @@ fn a_type_behind_an_import_type_or_in_a_module_augmentation_is_compared() {
         assert!(refusal.is_some_and(|refusal| refusal.contains("Item.a changes from")), "{entry_type}: {types}");
     }
 }
+
+#[test]
+fn a_wider_template_literal_type_needs_nothing() {
+    for (narrow, wide) in [
+        ("`user_${number}`", "`user_${string}`"),
+        ("`${'user' | 'group'}_${number}`", "`${string}_${number}`"),
+        ("'user_1' | 'user_-2.5'", "`user_${number}`"),
+        ("`é${bigint}`", "`é${number}`"),
+        ("'12n'", "`${bigint}n`"),
+        ("`a_b_${number}`", "`a${string}_${number}` | null"),
+        ("`a_${Uppercase<`${string}}`>}`", "`a_${string}`"),
+        ("'a_'", "`a_${string}`"),
+    ] {
+        let [narrow, wide] = [narrow, wide].map(|annotation| format_item(&format!("a?: {annotation};")));
+        assert!(!Deploy::new(&narrow).deploy_source(&wide, &[]).has_backfill(), "{wide}");
+        Deploy::new(&wide).expect_refusal(&narrow, &[], "Item.a changes from");
+    }
+    for (old, new) in [
+        ("`user_${number}`", "`group_${string}`"),
+        ("`${string}_${number}`", "`${number}_${string}`"),
+        ("'user_'", "`user_${number}`"),
+        ("'user_inf'", "`user_${number}`"),
+        ("'1.5'", "`${bigint}`"),
+        ("`${number}`", "`${string}r${string}`"),
+        ("`${Uppercase<string>}`", "`${string}p${string}`"),
+    ] {
+        let [old, new] = [old, new].map(|annotation| format_item(&format!("a?: {annotation};")));
+        Deploy::new(&old).expect_refusal(&new, &[], "Item.a changes from");
+    }
+}

@@ -14,6 +14,10 @@ use crate::{
     quickjs::{JsResult, Kind, Value},
 };
 
+const READ_REMEDY: &str = "convert every entry in `migrate`, or declare a union of the old and the new type";
+const WRITE_REMEDY: &str =
+    "a deploy has changed that type, so store only complete entries with the declared properties";
+
 pub struct TypeChecker<'r, 'a> {
     runner: &'r Runner<'a>,
     instance: &'r Rc<Instance>,
@@ -120,7 +124,8 @@ impl<'r, 'a> TypeChecker<'r, 'a> {
         };
         for (key, row) in &rows {
             let value = runner.decode_value(row.get_value().unwrap_or_default())?;
-            options.map_or(Ok(()), |options| self.verify_entry(collection, field, (key, &value), options))?;
+            options
+                .map_or(Ok(()), |options| self.verify_entry(collection, field, (key, &value), options, READ_REMEDY))?;
             if runner.invocation.kind == vatline_model::InvocationKind::DryRun {
                 let finder = UndeclaredValueFinder::new(runner, self.instance);
                 finder.verify_entry(&field.name, key, &value)?;
@@ -137,6 +142,7 @@ impl<'r, 'a> TypeChecker<'r, 'a> {
         field: &FieldShape,
         (key, value): (&Key, &Value),
         options: CheckOptions,
+        remedy: &str,
     ) -> JsResult<()> {
         let runner = self.runner;
         let removed_properties = &runner.get_class(self.instance).upgrades.name_history.removed_properties;
@@ -165,10 +171,8 @@ impl<'r, 'a> TypeChecker<'r, 'a> {
         let Some((content, mismatch)) = first_mismatch else { return Ok(()) };
         // The type does not show a property that it lacks.
         let detail = if mismatch.ends_with("is not declared") { format!(" ({mismatch})") } else { String::new() };
-        let message = format!(
-            "{} is no entry of a {content}{detail}; convert every entry in `migrate`, or declare a union of the old and the new type",
-            runner.describe_entry(collection, key)?
-        );
+        let message =
+            format!("{} is no entry of a {content}{detail}; {remedy}", runner.describe_entry(collection, key)?);
         Err(runner.fail(ErrorCode::InvalidValue, message))
     }
 }
@@ -178,7 +182,13 @@ impl<'a> Runner<'a> {
     #[inline]
     pub(in crate::execution) fn verify_entry(&self, collection: &Attachment, key: &Key, value: &Value) -> JsResult<()> {
         let Some(field) = self.find_retyped_field(collection) else { return Ok(()) };
-        TypeChecker::new(self, &collection.owner).verify_entry(collection, field, (key, value), CheckOptions::default())
+        TypeChecker::new(self, &collection.owner).verify_entry(
+            collection,
+            field,
+            (key, value),
+            CheckOptions::default(),
+            READ_REMEDY,
+        )
     }
 
     /// Must precede each write of `cell` to the entry `key`. Fails if [`Self::verify_entry`] would refuse to read it.
@@ -192,10 +202,15 @@ impl<'a> Runner<'a> {
         if self.is_within_upgrade() {
             self.record_migrated_entry(collection, key);
         }
-        match self.find_retyped_field(collection) {
-            Some(_) => self.verify_entry(collection, key, &self.decode_value(cell)?),
-            None => Ok(()),
-        }
+        let Some(field) = self.find_retyped_field(collection) else { return Ok(()) };
+        let entry = (key, &self.decode_value(cell)?);
+        TypeChecker::new(self, &collection.owner).verify_entry(
+            collection,
+            field,
+            entry,
+            CheckOptions::default(),
+            WRITE_REMEDY,
+        )
     }
 
     /// Returns the field that holds `collection`, if that has had another type and its object is not being upgraded.

@@ -236,6 +236,7 @@ fn a_retyped_collection_reads_each_entry_that_it_has_stored() {
     ));
     cluster.harness.call_on(item, "add", &[3.into()]).unwrap();
     expect_failure(cluster.harness.call_on(item, "add", &[4.into()]), ErrorCode::InvalidValue, "is no entry of");
+    expect_failure(cluster.harness.call_on(item, "add", &[4.into()]), ErrorCode::InvalidValue, "store only");
     cluster.harness.call_on(item, "link", &[]).unwrap();
     cluster.deploy(&format_source("", ""));
     expect_json(cluster.harness.call_on(item, "count", &[]), "2");
