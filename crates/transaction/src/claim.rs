@@ -20,6 +20,8 @@ use crate::{
 
 /// The clocks of two nodes may differ by as much.
 const MAX_WALL_TIME_AGE_MS: u64 = 100;
+/// Distinguishes the upgrades of a backfill from those that a call requires. Only [`crate::admission::Backpressure`] depends on it.
+pub(crate) const BACKFILL_SESSION_SUFFIX: &[u8] = b"fill";
 
 /// How long the result of a call is stored.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -75,6 +77,12 @@ impl Claim {
     fn is_refusable(&self, invocation: &Invocation) -> bool {
         matches!(*self, Self::Outcome { retention, .. }
             if (invocation.kind, retention) != (InvocationKind::Upgrade, Retention::HANDLER_UPGRADE))
+    }
+
+    fn is_backfill(&self, invocation: &Invocation) -> bool {
+        invocation.kind == InvocationKind::Upgrade
+            && matches!(self, Self::Outcome { id: OutcomeId::Numbered { session, .. }, .. }
+                if session.0.ends_with(BACKFILL_SESSION_SUFFIX))
     }
 
     /// Returns true if the verdict is stored until the client acknowledges it.
@@ -134,7 +142,7 @@ impl Claim {
                     if let Some(message) = engine.report_dead_letter(&mut message, failure) {
                         // Unlike a message, a timer needs no lock on its channel.
                         let schedule = Schedule::Timer { due_ms: wall_time_ms };
-                        workspace.get_footprint(root).sends.push(Sending { message, schedule, is_from_call: false });
+                        workspace.get_footprint(root).sends.push(Sending::new(message, schedule));
                     }
                     let letter = StoredDeadLetter { source, message, failure: failure.clone(), wall_time_ms };
                     let address = RowAddress { timeline: root, key: StoredDeadLetter::get_key(source, position) };
@@ -160,7 +168,10 @@ impl Claim {
                 error: verdict.as_ref().err().map(|failure| failure.code),
                 details: if timeline == root { std::mem::take(&mut root_origin) } else { origin.clone() },
             });
-            footprint.sends.iter_mut().for_each(|sending| sending.is_from_call = self.is_refusable(invocation));
+            for sending in &mut footprint.sends {
+                sending.is_from_call = self.is_refusable(invocation);
+                sending.is_from_backfill = self.is_backfill(invocation);
+            }
         }
     }
 }

@@ -7,6 +7,7 @@
 mod admission;
 mod anonymous_requests;
 mod archive;
+mod backfill_messages;
 mod backup;
 mod cells;
 mod channels;

@@ -20,6 +20,10 @@ const CREDIT_PER_DELIVERY: f64 = 0.875;
 /// The credit that calls keep whatever handlers send, at a delay of [`MAX_MESSAGE_DELAY`]. It falls in proportion to a longer
 /// delay, so the backlog stops growing however many further messages each one of a call causes.
 const RESERVED_CREDIT_PER_DELIVERY: f64 = 0.5;
+/// The same for a backfill, so that it ends under any load of calls. With [`CREDIT_PER_DELIVERY`] it is below 1.
+const BACKFILL_CREDIT_PER_DELIVERY: f64 = 0.0625;
+/// A backfill needs credit from this part of [`MAX_MESSAGE_DELAY`] on, which leaves the rest to calls.
+const BACKFILL_DELAY_SHARE: f64 = 0.5;
 /// A call can send more messages than there is credit for, which stops other senders for up to about this time.
 const MAX_DEBT_TIME: Duration = Duration::from_secs(5);
 /// Bounds of the time without an acknowledgement after which a destination counts as stalled.
@@ -29,6 +33,7 @@ const MAX_STALL_TIMEOUT: Duration = Duration::from_secs(20);
 #[derive(Clone, Copy, Debug)]
 pub(crate) enum MessageOrigin {
     Call,
+    Backfill,
     Handler,
     Timer,
 }
@@ -39,6 +44,8 @@ struct Destination {
     credit: f64,
     /// The messages of handlers and timers that have yet to be subtracted from `credit`.
     handler_debt: f64,
+    /// One upgrade can exceed the limit by itself, so the messages of a backfill take none of `credit`.
+    backfill_credit: f64,
     acknowledged_at: Duration,
     stalled_at: Duration,
     throttled_until: Duration,
@@ -47,17 +54,21 @@ struct Destination {
 impl Destination {
     fn add_credit(&mut self, delivered_count: f64) {
         let delay = self.rule.estimate_delay(self.message_count as f64).max(MAX_MESSAGE_DELAY);
-        let reserved_credit = RESERVED_CREDIT_PER_DELIVERY * MAX_MESSAGE_DELAY.div_duration_f64(delay);
+        let credit_factor = MAX_MESSAGE_DELAY.div_duration_f64(delay);
+        let reserved_credit = RESERVED_CREDIT_PER_DELIVERY * credit_factor;
         let repayment = self.handler_debt.min(delivered_count * (CREDIT_PER_DELIVERY - reserved_credit));
         self.handler_debt = (self.handler_debt - repayment).min(self.message_count as f64);
         self.credit = self.credit.min(MIN_BACKLOG_LENGTH as f64) + delivered_count * CREDIT_PER_DELIVERY - repayment;
+        let backfill_credit = self.backfill_credit + delivered_count * BACKFILL_CREDIT_PER_DELIVERY * credit_factor;
+        self.backfill_credit = backfill_credit.min(self.message_count as f64 * BACKFILL_CREDIT_PER_DELIVERY);
     }
 
-    fn check_backlog(&self, now: Duration) -> Result<(), Overload> {
+    /// Fails if the delay exceeds the part `delay_share` of the limit.
+    fn check_backlog(&self, now: Duration, delay_share: f64) -> Result<(), Overload> {
         if now >= self.throttled_until {
             return Ok(());
         }
-        let delay = self.rule.estimate_delay(self.message_count as f64);
+        let delay = self.rule.estimate_delay(self.message_count as f64 / delay_share);
         self.rule.check_delay(delay, self.message_count as usize, Duration::ZERO)
     }
 }
@@ -74,6 +85,7 @@ impl Backpressure {
             message_count: 0,
             credit: 0.0,
             handler_debt: 0.0,
+            backfill_credit: 0.0,
             acknowledged_at: now,
             stalled_at: now + MIN_STALL_TIMEOUT,
             throttled_until: Duration::ZERO,
@@ -87,9 +99,14 @@ impl Backpressure {
     /// Charges one message. Those of handlers and timers cannot be refused, so they take only a part of the credit.
     pub fn charge_message(&mut self, now: Duration, destination: TimelineId, origin: MessageOrigin) {
         let Some(state) = self.0.get_mut(&destination) else { return };
-        let can_borrow = |debt| state.check_backlog(now).is_err() && state.rule.estimate_delay(debt) < MAX_DEBT_TIME;
+        let can_borrow =
+            |debt| state.check_backlog(now, 1.0).is_err() && state.rule.estimate_delay(debt) < MAX_DEBT_TIME;
         match origin {
             MessageOrigin::Call if state.credit > 0.0 || can_borrow(-state.credit) => state.credit -= 1.0,
+            // Without the bound, the debts of upgrades that needed no credit would add up.
+            MessageOrigin::Backfill if state.check_backlog(now, BACKFILL_DELAY_SHARE).is_err() => {
+                state.backfill_credit = (state.backfill_credit - 1.0).max(-state.message_count as f64)
+            }
             // With a bound on this debt, the messages beyond it would admit more calls than have caused them.
             MessageOrigin::Handler if can_borrow(0.0) => state.handler_debt += 1.0,
             MessageOrigin::Timer if can_borrow(state.handler_debt) => state.handler_debt += 1.0,
@@ -115,6 +132,15 @@ impl Backpressure {
 
     /// Decides on a call that sends to `destination`.
     pub fn check_sender(&self, now: Duration, destination: TimelineId) -> Result<(), Overload> {
-        self.0.get(&destination).filter(|state| state.credit <= 0.0).map_or(Ok(()), |state| state.check_backlog(now))
+        self.0
+            .get(&destination)
+            .filter(|state| state.credit <= 0.0)
+            .map_or(Ok(()), |state| state.check_backlog(now, 1.0))
+    }
+
+    /// Decides on an upgrade of a backfill that sends to `destination`.
+    pub fn check_backfill(&self, now: Duration, destination: TimelineId) -> Result<(), Overload> {
+        let state = self.0.get(&destination).filter(|state| state.backfill_credit <= 0.0);
+        state.map_or(Ok(()), |state| state.check_backlog(now, BACKFILL_DELAY_SHARE))
     }
 }

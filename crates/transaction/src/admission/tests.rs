@@ -275,6 +275,34 @@ fn calls_keep_a_share_beside_endless_chains_of_handlers() {
 }
 
 #[test]
+fn backfill_and_endless_calls_share_the_handlers_with_a_bounded_backlog() {
+    for upgrade_message_count in [1, 2000] {
+        let (mut state, destination) = (<(Backpressure, Duration, usize)>::default(), TimelineId(1));
+        run_channel(&mut state, 1000, 100, 2);
+        let (mut backfill_count, mut refused_count) = (0, 0);
+        for _ in 0..600 {
+            let (backpressure, now, backlog) = &mut state;
+            while backpressure.check_backfill(*now, destination).is_ok() {
+                for _ in 0..upgrade_message_count {
+                    backpressure.resize_backlog(*now, destination, 1);
+                    backpressure.charge_message(*now, destination, MessageOrigin::Backfill);
+                }
+                *backlog += upgrade_message_count;
+                backfill_count += upgrade_message_count;
+            }
+            assert!(*backlog <= 1200 + upgrade_message_count, "backlog={backlog}");
+            refused_count += run_channel(&mut state, 1000, 100, 1);
+        }
+        // The handlers have handled 600,000 messages.
+        let call_count = 6_000_000 - refused_count;
+        assert!(
+            backfill_count >= 20_000 && call_count >= 500_000,
+            "backfill_count={backfill_count} call_count={call_count}"
+        );
+    }
+}
+
+#[test]
 fn outage_of_the_destination_and_its_backlog_refuse_no_sender() {
     let mut state = Default::default();
     for (capacity, seconds) in [(100, 2), (0, 30), (100, 40)] {

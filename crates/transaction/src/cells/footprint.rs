@@ -351,6 +351,16 @@ pub(crate) struct Sending {
     pub schedule: Schedule,
     /// A full outbox refuses only calls. Two handlers that were refused would each block the other's channel forever.
     pub is_from_call: bool,
+    /// Implies `is_from_call`. It is neither sent nor stored, so a participant on another node sees the message of a call.
+    #[serde(skip)]
+    pub is_from_backfill: bool,
+}
+
+impl Sending {
+    /// [`crate::claim::Claim::record_verdict`] sets the origin.
+    pub fn new(message: Message, schedule: Schedule) -> Self {
+        Self { message, schedule, is_from_call: false, is_from_backfill: false }
+    }
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]

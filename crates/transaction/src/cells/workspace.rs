@@ -487,7 +487,7 @@ impl Turn for WorkspaceTurn<'_> {
             let column = Key::from(&[0xff, 0xff][..]).with_suffix(&message.target.timeline.0.to_be_bytes());
             self.workspace.write_cell(&RowAddress { timeline, key: get_channel_lock_key() }, &column, Write::Lock);
         }
-        self.workspace.get_footprint(timeline).sends.push(Sending { message, schedule, is_from_call: false });
+        self.workspace.get_footprint(timeline).sends.push(Sending::new(message, schedule));
     }
 
     fn set_cancellable_timer(&mut self, handle: &RowAddress, message: Message, delay_ms: u64) {
@@ -495,7 +495,7 @@ impl Turn for WorkspaceTurn<'_> {
         self.create_row(handle);
         self.write_cell(handle, &[], Some(crate::codec::encode_cell(&due_ms)[..].into()));
         let schedule = Schedule::CancellableTimer { due_ms, handle: handle.key.clone().into() };
-        self.workspace.get_footprint(handle.timeline).sends.push(Sending { message, schedule, is_from_call: false });
+        self.workspace.get_footprint(handle.timeline).sends.push(Sending::new(message, schedule));
     }
 
     fn claim_vat(&mut self, replica_count: Option<u8>) -> Result<TimelineId, NotFetched> {

@@ -91,7 +91,7 @@ impl Executor {
             leader.last_timer_retry_at = spaced_at.max(earliest_time + backlog_time);
             let due_time = context.host.timelines.get_wall_time(context.host.now) + (leader.last_timer_retry_at - now);
             let schedule = Schedule::Timer { due_ms: due_time.as_millis() as u64 };
-            let timer = Sending { message, schedule, is_from_call: false };
+            let timer = Sending::new(message, schedule);
             let (mut workspace, inbox) = (Workspace::default(), RowAddress { timeline: root, key: claim.get_key() });
             workspace.write_cell(&inbox, &[], Write::Put(Some(encode_cell(&position)[..].into())));
             workspace.get_footprint(root).sends.push(timer);

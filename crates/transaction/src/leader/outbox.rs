@@ -15,7 +15,7 @@ use vatline_model::{Key, KeyRange, KeySpace, Message, Row, Scan, ScanPage, Timel
 use super::{Gated, Leader, locks::LockGrant, timer_rows::get_timer_prefix};
 use crate::{
     Host,
-    admission::{ByteShare, MAX_SMALL_SHIPMENT_BYTES, MessageOrigin},
+    admission::{Backpressure, ByteShare, MAX_SMALL_SHIPMENT_BYTES, MessageOrigin},
     cells::{Footprint, Schedule, Sending},
     channel::ChannelId,
     codec::{decode_row, encode_row},
@@ -124,12 +124,14 @@ impl Leader {
         self.channels.get(&id).map_or(0, |channel| channel.message_count as u32)
     }
 
-    /// Returns true if calls must not send to `destination` now.
-    pub(super) fn is_outbox_full(&self, services: &Services, host: &Host, destination: TimelineId) -> bool {
+    /// Returns true if the call or upgrade of `sending` must not send to its destination now.
+    pub(super) fn is_outbox_full(&self, services: &Services, host: &Host, sending: &Sending) -> bool {
+        let destination = sending.message.target.timeline;
+        let check = if sending.is_from_backfill { Backpressure::check_backfill } else { Backpressure::check_sender };
         let is_at_limit = |channel: &Channel| channel.message_count >= services.settings.max_outbox_messages;
         let channel = self.channels.get(&ChannelId::for_messages(destination));
         channel.is_some_and(is_at_limit)
-            || (services.backpressure.check_sender(host.now.monotonic, destination).is_err()
+            || (check(&services.backpressure, host.now.monotonic, destination).is_err()
                 && !channel.is_some_and(|channel| channel.needs_lost_timeline)
                 && services.router.get_health(destination) != Health::Unavailable)
     }
@@ -141,7 +143,7 @@ impl Leader {
     }
 
     pub(super) fn store_sends(&mut self, services: &mut Services, host: &mut Host, sends: &[Sending], first: Position) {
-        for (index, Sending { message, schedule, is_from_call }) in sends.iter().enumerate() {
+        for (index, Sending { message, schedule, is_from_call, is_from_backfill }) in sends.iter().enumerate() {
             let position = Position { index: first.index + index as u32, ..first };
             if *schedule != Schedule::Immediate {
                 self.store_timer(host, schedule, position, message)
@@ -155,6 +157,7 @@ impl Leader {
                 );
                 self.resize_channel(services, host, id, 1);
                 let origin = match is_from_call {
+                    true if *is_from_backfill => MessageOrigin::Backfill,
                     true => MessageOrigin::Call,
                     false if position.is_timer() => MessageOrigin::Timer,
                     false => MessageOrigin::Handler,
@@ -174,8 +177,7 @@ impl Leader {
         messages: impl Iterator<Item = Message>,
         first_index: u32,
     ) {
-        let sends =
-            messages.map(|message| Sending { message, schedule: Schedule::Immediate, is_from_call: false }).collect();
+        let sends = messages.map(|message| Sending::new(message, Schedule::Immediate)).collect();
         self.commit_from_index(services, host, &Footprint { sends, ..Footprint::default() }, first_index);
     }
 

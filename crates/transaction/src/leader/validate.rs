@@ -43,10 +43,9 @@ pub(crate) enum Freshness {
 
 impl Leader {
     fn check_outputs(&self, services: &Services, host: &Host, footprint: &Footprint) -> Result<(), Refusal> {
-        let refusable = footprint.sends.iter().filter(|sending| sending.is_from_call);
-        let mut destinations = refusable.map(|sending| sending.message.target.timeline);
-        if let Some(destination) = destinations.find(|&destination| self.is_outbox_full(services, host, destination)) {
-            return Err(Refusal::OutboxFull { destination });
+        let mut refusable = footprint.sends.iter().filter(|sending| sending.is_from_call);
+        if let Some(sending) = refusable.find(|sending| self.is_outbox_full(services, host, sending)) {
+            return Err(Refusal::OutboxFull { destination: sending.message.target.timeline });
         }
         Self::check_created_classes(host, footprint)
     }

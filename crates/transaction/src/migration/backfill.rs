@@ -15,7 +15,7 @@ use vatline_value::Value;
 use super::describe_failure;
 use crate::{
     Host,
-    claim::{Claim, Retention},
+    claim::{BACKFILL_SESSION_SUFFIX, Claim, Retention},
     executor::ScanTask,
     outcomes::OutcomeId,
     scan::{Continuation, ScanJob, Selection},
@@ -92,6 +92,7 @@ impl ScanJob for Backfill {
         (host.now.monotonic >= self.vats.entry(vat).or_default().next_pass_at).then(|| {
             let mut session = SessionId([0; 16]);
             self.sessions.fill(&mut session.0);
+            session.0[16 - BACKFILL_SESSION_SUFFIX.len()..].copy_from_slice(BACKFILL_SESSION_SUFFIX);
             BackfillPass { session, next_number: 0, unused_claims: Vec::new(), failed_count: 0 }
         })
     }

@@ -207,7 +207,7 @@ mod tests {
                 Reference { timeline: TimelineId(2), object: ObjectId([0; 12]), class: ClassId(1), facet: None };
             let message =
                 Message { target, method: method.into(), arguments: Default::default(), deploy: DeployNumber(1) };
-            Footprint { sends: vec![Sending { message, schedule, is_from_call: true }], ..Footprint::default() }
+            Footprint { sends: vec![Sending::new(message, schedule)], ..Footprint::default() }
         };
         let prepare_branch =
             |footprint| PreparedBranch { timeline: TimelineId(1), footprint, snapshot: Default::default() };
