@@ -31,8 +31,10 @@ const MAX_OVERDRAFT: f64 = 2.0;
 const MAX_NODE_SLOT_COUNT: usize = 24;
 /// The steps in which the execution, the replication and the answer of a turn within one vat cause load.
 const STEPS_PER_TURN: f64 = 3.0;
-/// The arrivals at a queue are counted over at most this many.
-const MAX_ARRIVAL_COUNT: usize = 1024;
+/// The arrivals at a queue are counted by their slots, over at most this many.
+const MAX_ARRIVAL_COUNT: usize = 4096;
+/// Fewer arrivals do not show which flows are quiet. The busy ones may have taken their slots before the queue began.
+const MIN_ARRIVAL_COUNT: usize = 512;
 /// A flow is quiet if it has this many times fewer arrivals than the mean. All such flows together have at most that part.
 const QUIET_FLOW_DIVISOR: usize = 8;
 const SWEEP_INTERVAL: Duration = Duration::from_millis(20);
@@ -133,6 +135,8 @@ struct Limit {
     /// The recent arrivals of each vat's flows, including refused ones, and their sum. None is zero.
     arrival_counts: FxHashMap<FlowId, usize>,
     total_arrival_count: usize,
+    /// `total_arrival_count` has reached [`MIN_ARRIVAL_COUNT`].
+    has_enough_arrivals: bool,
 }
 
 impl Limit {
@@ -149,12 +153,14 @@ impl Limit {
             queue,
             arrival_counts,
             total_arrival_count,
+            has_enough_arrivals: false,
         })
     }
 
-    fn record_arrival(&mut self, flow: FlowId) {
-        *self.arrival_counts.entry(flow).or_default() += 1;
-        self.total_arrival_count += 1;
+    fn record_arrival(&mut self, flow: FlowId, slot_count: usize) {
+        *self.arrival_counts.entry(flow).or_default() += slot_count;
+        self.total_arrival_count += slot_count;
+        self.has_enough_arrivals |= self.total_arrival_count >= MIN_ARRIVAL_COUNT;
         if self.total_arrival_count >= MAX_ARRIVAL_COUNT {
             self.arrival_counts.retain(|_, count| {
                 *count /= 2;
@@ -169,7 +175,9 @@ impl Limit {
     /// A quiet flow is served first, so its delay is the time for which others keep their slots, and no reason to refuse it.
     fn confirm_refusal(&mut self, entry: QueuedTask) -> Option<TaskId> {
         let arrival_count = self.arrival_counts.get(&entry.flow).copied().unwrap_or(1);
-        if QUIET_FLOW_DIVISOR * arrival_count * self.arrival_counts.len() >= self.total_arrival_count {
+        let is_busy = QUIET_FLOW_DIVISOR * arrival_count * self.arrival_counts.len() >= self.total_arrival_count;
+        // Only the limit of the node counts arrivals.
+        if self.arrival_counts.is_empty() || (is_busy && self.has_enough_arrivals) {
             return Some(entry.task);
         }
         self.queue.push_required(entry.flow, entry);
@@ -346,8 +354,9 @@ impl Limits {
         let limit = self.get_limit(resource);
         limit.queued_at = now;
         let (flow, slot_count) = if resource == Resource::Node {
-            limit.record_arrival(flow);
-            (flow, leader_count.min(MAX_NODE_SLOT_COUNT) as u32)
+            let slot_count = leader_count.min(MAX_NODE_SLOT_COUNT);
+            limit.record_arrival(flow, slot_count);
+            (flow, slot_count as u32)
         } else {
             (FlowId { timeline: TimelineId::DIRECTORY, ..flow }, 1)
         };

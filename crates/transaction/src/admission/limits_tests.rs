@@ -76,8 +76,8 @@ fn limit_settles_near_the_target_load_and_ends_with_the_reports() {
     assert_eq!((root.run_round(1000, |_| None), root.refused_count), (10, 0));
 }
 
-#[test]
-fn limit_of_a_node_refuses_a_busy_vat_and_serves_a_quiet_one() {
+/// Returns the refused tasks and the started ones, after 400 steps in each of which `get_busy_count` wide calls arrive.
+fn run_busy_and_quiet_vat(get_busy_count: impl Fn(u64) -> u64, first_free_step: u64) -> (Vec<u64>, Vec<u64>) {
     let (mut limits, mut now) = (Limits::default(), SECOND);
     let quiet_flow = FlowId { timeline: TimelineId(3), ..BUSY_FLOW };
     let leaders = Vec::from_iter((10..50).map(|index| Resource::Commits(TimelineId(index))));
@@ -85,21 +85,36 @@ fn limit_of_a_node_refuses_a_busy_vat_and_serves_a_quiet_one() {
     permits.iter_mut().for_each(|permit| limits.extend_permit(now, permit, &leaders));
     let rule = AdmissionRule::new(Duration::from_millis(60), 4);
     limits.record_load(now, Resource::Node, Load::from_delay(10 * SECOND, SECOND), rule, 100 * SECOND);
-    // The quiet vat has the tasks below 100. A slot becomes free every 100 ms.
+    // The quiet vat has the tasks below 100. A slot becomes free every 100 ms, from `first_free_step` on.
     let (mut refused, mut started) = (Vec::new(), Vec::new());
     for step in 0..400 {
         let quiet_task = (step % 20 == 5).then_some((quiet_flow, step / 20, 2));
-        for (flow, task, leader_count) in (0..3).map(|index| (BUSY_FLOW, 100 + 3 * step + index, 40)).chain(quiet_task)
+        for (flow, task, leader_count) in
+            (0..get_busy_count(step)).map(|index| (BUSY_FLOW, 100 + 3 * step + index, 40)).chain(quiet_task)
         {
             refused
                 .extend(limits.queue_task(now, Resource::Node, flow, TaskId(task), leader_count).err().map(|_| task));
         }
         now += Duration::from_millis(10);
         refused.extend(limits.review_queues(now, 3).into_iter().map(|(task, ..)| task.0));
-        started.extend((step % 10 == 3).then(|| limits.pop_task(Resource::Node).0));
+        started.extend((step % 10 == 3 && step >= first_free_step).then(|| limits.pop_task(Resource::Node).0));
     }
+    (refused, started)
+}
+
+#[test]
+fn limit_of_a_node_refuses_a_busy_vat_and_serves_a_quiet_one() {
+    let (refused, started) = run_busy_and_quiet_vat(|_| 3, 0);
     assert!(refused.len() > 1000 && refused.iter().all(|&task| task >= 100), "refused={refused:?}");
     assert_eq!(started.iter().filter(|&&task| task < 100).count(), 20, "started={started:?}");
+}
+
+#[test]
+fn limit_of_a_node_refuses_no_quiet_vat_while_the_busy_one_holds_the_slots_and_queues_little() {
+    for busy_interval in [2, 5] {
+        let (refused, _) = run_busy_and_quiet_vat(|step| u64::from(step >= 200 && step % busy_interval == 0), 300);
+        assert!(refused.len() > 10 && refused.iter().all(|&task| task >= 100), "refused={refused:?}");
+    }
 }
 
 #[test]
