@@ -22,7 +22,7 @@ use std::{
 use vatline_model::MemoryBudget;
 use vatline_server::{get_process_cpu_seconds, get_resident_memory_bytes};
 
-use crate::allocator::{get_allocated_bytes, request_trim};
+use crate::allocator::{get_allocated_bytes, limit_stacks, request_trim};
 
 /// Indexes in `mi_option_e` of mimalloc 3, for which its bindings have no constants.
 const PURGE_DELAY_OPTION: c_int = 15;
@@ -48,6 +48,7 @@ const BUSY_PURGE_INTERVAL: Duration = Duration::from_secs(600);
 
 /// Starts the thread that manages the heap, and returns its budget. Call it before any other thread starts.
 pub fn start_heap_manager(limit_bytes: usize) -> io::Result<MemoryBudget> {
+    limit_stacks(limit_bytes);
     set_huge_pages_enabled(false);
     // SAFETY: the options exist in the pinned release, and no other thread is running.
     unsafe {

@@ -15,7 +15,7 @@ use std::{
     alloc::{GlobalAlloc, Layout},
     cell::Cell,
     ptr,
-    sync::atomic::{AtomicIsize, AtomicU32, Ordering},
+    sync::atomic::{AtomicIsize, AtomicU32, AtomicUsize, Ordering},
 };
 
 #[cfg(target_os = "linux")]
@@ -30,14 +30,23 @@ const CLASS_BYTES: usize = 16;
 const CLASS_COUNT: usize = 264;
 /// The most that one thread keeps in one class.
 const MAX_CLASS_BYTES: usize = 64 << 10;
+/// A class also keeps at most the memory budget divided by this, and one block. That is about 1/200 of it for each thread.
+const BUDGET_DIVISOR: usize = 64 << 10;
 
 /// A thread publishes its allocations when they add up to this much.
 const MAX_UNPUBLISHED_BYTES: usize = 64 << 10;
 
 static ALLOCATED_BYTES: AtomicIsize = AtomicIsize::new(0);
 static TRIM_COUNT: AtomicU32 = AtomicU32::new(0);
+static CLASS_LIMIT_BYTES: AtomicUsize = AtomicUsize::new(MAX_CLASS_BYTES);
 
 pub struct CachingAllocator;
+
+/// Bounds the stacks by the memory budget, toward which they count. A thread that frees the blocks of others fills its
+/// stacks, and keeps them while it is idle.
+pub fn limit_stacks(budget_bytes: usize) {
+    CLASS_LIMIT_BYTES.store(MAX_CLASS_BYTES.min(budget_bytes / BUDGET_DIVISOR), Ordering::Relaxed);
+}
 
 /// Makes each thread give up its stacks and its free pages at its next deallocation. A few megabytes of scattered blocks
 /// can keep tens of megabytes resident.
@@ -133,7 +142,7 @@ impl BlockStack {
     /// `block` must be an unused allocation of this stack's class.
     #[inline]
     unsafe fn push_block(&self, block: *mut u8, block_bytes: usize) -> bool {
-        let has_space = self.byte_count.get() < MAX_CLASS_BYTES;
+        let has_space = self.byte_count.get() < CLASS_LIMIT_BYTES.load(Ordering::Relaxed);
         if has_space {
             // SAFETY: every class has the size and the alignment of a pointer.
             unsafe { block.cast::<*mut u8>().write(self.top.replace(block)) };
@@ -252,6 +261,17 @@ mod tests {
         drop(blocks);
         let reused = Vec::<u8>::with_capacity(112);
         assert_eq!(reused.as_ptr(), expected_address);
+    }
+
+    #[test]
+    fn stacks_of_a_thread_take_a_small_part_of_the_budget() {
+        const BUDGET_BYTES: usize = 256 << 20;
+        limit_stacks(BUDGET_BYTES);
+        for class in 0..CLASS_COUNT {
+            drop(std::hint::black_box(vec![vec![1_u8; get_class_layout(class).size()]; 100]));
+        }
+        let stack_bytes: usize = CACHE.with(|cache| cache.0.iter().map(|stack| stack.byte_count.get()).sum());
+        assert!((1..BUDGET_BYTES / 128).contains(&stack_bytes), "stack_bytes={stack_bytes}");
     }
 
     #[test]
