@@ -215,6 +215,7 @@
 - [A hotfix skipped or repeated steps](deploys/hotfix-changes-steps.md)
 - [A step converted the new initializer of an idle object](deploys/idle-object-skips-initializer.md)
 - [An idle object missed a step, and the deploy was accepted](deploys/idle-object-skips-step.md)
+- [A deploy missed a change of a type behind `import("...")` or in a `declare module`](deploys/imported-type-is-unchecked.md)
 - [A migration of an index that changed a member left a stale entry](deploys/index-migration-leaves-stale-entry.md)
 - [An initializer kept the initial value of a new field that `migrate` filled](deploys/initializer-keeps-initial-value-of-new-field.md)
 - [An object missed an initializer that an earlier release had deployed](deploys/initializer-of-earlier-release-is-lost.md)
@@ -250,6 +251,7 @@
 - [A deploy changed the meaning of a pending timer, or removed its method](deploys/pending-message-misread.md)
 - [Deploying the unchanged source changed a migration that 0.1.0 left pending](deploys/pending-migration-of-first-release.md)
 - [A property changed to another enum of its field](deploys/property-changes-to-sibling-enum.md)
+- [A query that spanned two deploys got a false `method_not_allowed`](deploys/query-keeps-rows-across-deploys.md)
 - [A query failed with an exception that its object's `migrate` throws in no transaction](deploys/query-trusts-upgrade-in-memory.md)
 - [A deploy changed the input of one queue unnoticed if another queue kept that type](deploys/queue-input-matches-another-queue.md)
 - [A finished step of `migrate` ran again after its condition had risen](deploys/raised-condition-repeats-step.md)
@@ -302,6 +304,7 @@
 - [A template literal hid the migration of a bundle of 0.1.0](deploys/template-literal-hides-migration.md)
 - [A step that a deploy cannot analyze gives an idle object another value](deploys/unchecked-step-diverges.md)
 - [An undeclared field that was `undefined` hid a newer method](deploys/undefined-field-hides-method.md)
+- [Two changes of behavior for undeclared names were not in the changelog](deploys/unlisted-changes-of-undeclared-names.md)
 - [An unneeded `--accept-change` in a script confirmed every later change](deploys/unneeded-acceptance-confirms-later-change.md)
 - [An application that an unreleased build deployed does not load](deploys/unreleased-bundle-does-not-load.md)
 - [A value that was stored without a type was read as another type](deploys/untyped-value-misread.md)
@@ -311,6 +314,7 @@
 - [The upgrade of an object of 0.1.0 restored a deleted field](deploys/upgrade-restores-deleted-field.md)
 - [After a deploy, the upgrades of calls stopped streams and refused their own requesters](deploys/upgrades-starve-their-requesters.md)
 - [An accepted deploy turned the queued visits of a job into dead letters](deploys/visit-checked-against-wrong-deploy.md)
+- [A deploy that widened a template literal type was refused](deploys/wider-template-type-is-refused.md)
 - [A background thread kept the code of an abandoned deploy](deploys/worker-keeps-abandoned-code.md)
 
 ## directory

@@ -52,6 +52,8 @@ struct Access {
     is_background: bool,
     /// It reads nothing, so its first contact with another vat is its prepare.
     is_write_only: bool,
+    /// After its reads, it does not end until this deploy executes it.
+    min_deploy: u32,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -107,6 +109,9 @@ impl Engine for RecordingEngine {
             if !access.is_query {
                 turn.write_cell(&row, COLUMN, Some([self.deploy.0 as u8][..].into()));
             }
+        }
+        if self.deploy.0 < access.min_deploy {
+            return Execution::DeployMissing(DeployNumber(access.min_deploy));
         }
         Execution::Returned(encode_payload(&observation))
     }
@@ -254,6 +259,7 @@ fn check_deploy_during_fault(fixture: &mut Fixture, rng: &mut SmallRng, fault: F
                 is_query: rng.random(),
                 is_background: rng.random(),
                 is_write_only: false,
+                ..Access::default()
             };
             let max_delay_ms = *[20, 2000].choose(rng).unwrap();
             (fixture.submit_access(Duration::from_millis(rng.random_range(0..max_delay_ms)), &access), access)
@@ -381,6 +387,25 @@ fn attempt_of_earlier_code_does_not_commit_in_a_vat_that_the_deploy_has_reached(
     let access = Access { vats: vec![vat, reached_vat], is_write_only: true, ..Access::default() };
     let task = fixture.submit_access(Duration::ZERO, &access);
     assert_eq!(fixture.wait_for_observation(task)?.unwrap().executing_deploy, 2);
+    Ok(())
+}
+
+/// The code of a deploy cannot read the rows that preceded the backfill of the previous one.
+#[test]
+fn query_that_spans_deploys_reads_a_new_snapshot() -> TestResult {
+    for is_background in [false, true] {
+        let mut fixture = Fixture::start(1)?;
+        let access = Access { vats: vec![A, B], is_query: true, is_background, min_deploy: 3, ..Access::default() };
+        let query = fixture.submit_access(Duration::ZERO, &access);
+        fixture.simulation.run_for(Duration::from_millis(100))?;
+        for deploy in [2, 3] {
+            assert_eq!(fixture.commit_call(B)?, deploy - 1);
+            let task = fixture.submit_deploy(NodeId(1));
+            fixture.wait_for_deploy(task)?;
+        }
+        let Observation { executing_deploy, writing_deploy } = fixture.wait_for_observation(query)?.unwrap();
+        assert_eq!((executing_deploy, writing_deploy), (3, 2), "is_background={is_background}");
+    }
     Ok(())
 }
 

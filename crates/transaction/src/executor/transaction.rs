@@ -150,6 +150,10 @@ impl Transaction {
     }
 
     pub fn begin_execution(&mut self, host: &Host) {
+        // Later code can lack the conversion of a row that the last execution has read, and nothing validates a snapshot's failure.
+        if self.reads.snapshot_read.is_some() && self.deploy.is_some_and(|deploy| deploy < host.engine.get_deploy()) {
+            self.invalidate_reads();
+        }
         self.deploy = (self.invocation.kind != InvocationKind::DryRun).then(|| host.engine.get_deploy());
         self.console_lines.clear();
         // With a new time, the keys that it derives from the time would be outside its reservations again.
