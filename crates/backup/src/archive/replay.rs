@@ -111,7 +111,8 @@ impl TimelineReplay {
                     self.has_reached_cut = entry.clock > Some(cut);
                 }
                 if is_next && !self.has_reached_cut {
-                    let is_unproven = entry.end.entry_index > self.proven_index;
+                    // A row of retired classes has the clock 0 whenever it is written, so no proof covers it.
+                    let is_unproven = entry.end.entry_index > self.proven_index && entry.clock > Some(Timestamp(0));
                     self.unproven_clock = self.unproven_clock.or(entry.clock.filter(|_| is_unproven));
                     self.position = entry.end;
                     entries.push(entry);

@@ -434,6 +434,18 @@ fn a_replay_refutes_a_false_proof() {
     assert!(model.expect_failure("entries of timeline=2 that the reports of its nodes deny") >= convert_ms(4600));
 }
 
+#[test]
+fn an_entry_without_a_clock_refutes_no_proof() {
+    let mut model = Model::start_with_backup();
+    model.run_for(4000);
+    let expected = model.recover(RecoveryTarget::Latest).unwrap();
+    let (turn, time) = model.vats[1].turns[0].clone();
+    // The entry directly follows the directory's proof, and no later report proves it.
+    model.vats[0].turns.push((TurnRecord { timestamp: Timestamp(0), ..turn }, time));
+    model.upload_object(1, |index| index.reports[0].1.as_mut().unwrap().role = ReplicaRole::Follower);
+    assert!(model.recover(RecoveryTarget::Latest).unwrap() >= expected);
+}
+
 /// All nodes return to their state of `lost_ms` ago, and their next uploads follow `delay_ms` later.
 fn roll_back_cluster(lost_ms: u64, delay_ms: u64) -> Model {
     let mut model = Model::start_with_backup();
