@@ -72,13 +72,18 @@ enum Source {
 #[derive(Clone)]
 pub struct RunCursor {
     pub timeline: TimelineId,
+    /// Omits the blocks that are not [`Index::is_current`].
+    is_current_only: bool,
     sources: BTreeMap<(u64, Source), Span>,
 }
 
 impl RunCursor {
     fn add_sources(&mut self, object: ObjectId, index: &Index, level: usize) {
         if level == 0 {
-            for (block, range) in index.locate_blocks().filter(|(block, _)| block.timeline == self.timeline) {
+            let is_included = |block: &BlockRecord| {
+                block.timeline == self.timeline && (!self.is_current_only || index.is_current(block))
+            };
+            for (block, range) in index.locate_blocks().filter(|(block, _)| is_included(block)) {
                 let source = Source::Block { object, start: range.start as u64, end: range.end as u64 };
                 self.sources.insert((block.span.first_entry_index, source), block.span);
             }
@@ -113,9 +118,14 @@ impl RunSearch {
     }
 
     pub async fn open_cursor(&mut self, timeline: TimelineId) -> Result<RunCursor> {
+        self.open_filtered_cursor(timeline, false).await
+    }
+
+    /// With `is_current_only`, it omits the runs that a node has uploaded after their history had ended.
+    pub async fn open_filtered_cursor(&mut self, timeline: TimelineId, is_current_only: bool) -> Result<RunCursor> {
         let objects = legacy::list_objects(&*self.store, timeline).await?.into_iter();
         let sources = objects.map(|(path, span)| ((span.first_entry_index, Source::LegacyObject(path)), span));
-        let mut cursor = RunCursor { timeline, sources: sources.collect() };
+        let mut cursor = RunCursor { timeline, is_current_only, sources: sources.collect() };
         self.visit_indexes(self.roots.clone(), |root, index| cursor.add_sources(root, index, index.summaries.len()))
             .await?;
         Ok(cursor)

@@ -236,10 +236,14 @@ impl<'a> Uploader<'a> {
     }
 
     /// Fails if a run differs from what was archived before a rollback, which uses entry indexes again.
+    /// A run that is uploaded after its history has ended is never compared. A node that has missed the rollback brings such
+    /// runs to any location, and a recovery ignores them.
     async fn compare_histories(&mut self, index: &Index, blocks: &[u8]) -> Result<()> {
         let is_rolled_back = self.shared.rollback_detector.is_disk_rolled_back();
         let first_history = Some(HistoryId::default()).filter(|_| !is_rolled_back);
-        for (&BlockRecord { timeline, span, .. }, range) in index.locate_blocks() {
+        for (&BlockRecord { timeline, span, .. }, range) in
+            index.locate_blocks().filter(|(block, _)| index.is_current(block))
+        {
             if span.history == self.verified_timelines.get(&timeline).copied().unwrap_or(first_history) {
                 continue;
             }
@@ -247,7 +251,7 @@ impl<'a> Uploader<'a> {
                 self.search.insert(RunSearch::new(self.store.clone())).list_objects().await?;
             }
             let (search, run) = (self.search.as_mut().expect("it was just set"), split_run(&mut &blocks[range])?);
-            let (mut cursor, mut has_later_entries) = (search.open_cursor(timeline).await?, false);
+            let (mut cursor, mut has_later_entries) = (search.open_filtered_cursor(timeline, true).await?, false);
             let mut is_skipped = |archived: &Span| {
                 let is_earlier_history = is_rolled_back || archived.history != span.history;
                 has_later_entries |= is_earlier_history && archived.last_entry_index > span.last_entry_index;

@@ -95,3 +95,39 @@ fn uploads_keep_failing_while_a_divergent_run_is_in_the_spool() {
     assert!(running.0.get_upload_progress().stall_time.is_some(), "a second failure outlasts the next report");
     stop_archiver(running);
 }
+
+/// Uploads the run "a" of `history` from the spool of a node that has since entered history 2.
+fn upload_earlier_run(data_directory: &Path, history: u64) -> Archiver {
+    let (spool, _) = Spool::open(data_directory.join(SPOOL_DIRECTORY), CLUSTER_ID).unwrap();
+    let [header, later_header] =
+        [history, 2].map(|id| CaptureHeader { history: HistoryId(id), ..CaptureHeader::default() });
+    let run = HistoryRun::decode(&encode_run(ChainPosition::default(), &["a"])).unwrap();
+    spool.write_file(&ArchiveCapture { header, ..build_capture(TIMELINE, run) }).unwrap().publish().unwrap();
+    let running = Archiver::start(data_directory, build_options(data_directory, CLUSTER_ID)).unwrap();
+    let archiver = running.0.clone();
+    wait_until(|| archiver.get_report().uploaded_bytes_total > 0);
+    upload_capture(&archiver, ArchiveCapture { header: later_header, ..ArchiveCapture::default() });
+    archiver.request_upload();
+    wait_until(|| archiver.get_report().spooled_bytes == 0 || archiver.get_report().is_failing);
+    stop_archiver(running);
+    archiver
+}
+
+#[test]
+fn a_run_that_is_uploaded_after_its_history_has_ended_blocks_no_upload() {
+    for (history, is_earlier_run_first) in [(0, true), (1, true), (0, false), (1, false)] {
+        let directory = TempDir::new().unwrap();
+        let path = directory.path();
+        upload_once(path, CLUSTER_ID);
+        let upload_current_run = || {
+            spool_run(path, 2, &[], &["x"]);
+            upload_once(path, CLUSTER_ID)
+        };
+        let archivers = match is_earlier_run_first {
+            true => [upload_earlier_run(path, history), upload_current_run()],
+            false => [upload_current_run(), upload_earlier_run(path, history)],
+        };
+        let results = archivers.map(|archiver| (archiver.get_report().is_failing, archiver.get_report().spooled_bytes));
+        assert_eq!(results, [(false, 0); 2], "history={history}, is_earlier_run_first={is_earlier_run_first}");
+    }
+}
