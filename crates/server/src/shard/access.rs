@@ -99,6 +99,7 @@ fn is_diagnostic(request: &AdminRequest) -> bool {
                 | RecordRequest::VerifyPositions { .. }
                 | RecordRequest::ListEpochs { .. }
         ) | AdminRequest::Replication(ReplicationRequest::DescribeReplica { .. })
+            | AdminRequest::DescribeDisk
             | AdminRequest::Transaction(TransactionRequest::ListPrepared { .. } | TransactionRequest::CountDeadLetters)
     )
 }

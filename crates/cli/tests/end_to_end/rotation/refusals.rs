@@ -252,6 +252,35 @@ fn a_node_whose_drain_a_rollback_has_undone_gets_the_later_rotations() {
 }
 
 #[test]
+fn a_running_node_whose_drain_a_rotation_has_followed_takes_part_in_the_rollback() {
+    let (cluster, [old_token]) = start_savings(4);
+    let get_data_path = |node: u32| cluster.path.join(format!("nodes/{node}/data"));
+    cluster.run(&["cluster", "stop"]);
+    let copy_paths = [1, 2, 3, 4].map(|node| copy_directory(&cluster, &get_data_path(node), &format!("copy-{node}")));
+    let address = cluster.read_node(4)["http_address"].as_str().unwrap().to_owned();
+    cluster.run(&["cluster", "start"]);
+    cluster.run(&["node", "drain", "4"]);
+    let token = cluster.run(&["rotate", "token", &old_token]);
+    cluster.run(&["cluster", "stop"]);
+    for (node, copy_path) in (1..).zip(copy_paths) {
+        fs::remove_dir_all(get_data_path(node)).unwrap();
+        fs::rename(copy_path, get_data_path(node)).unwrap();
+    }
+    let _process =
+        Process(Command::new(BINARY).args(["node", "--config"]).arg(cluster.path.join("nodes/4")).spawn().unwrap());
+    cluster.assert_failure(&["cluster", "start"], "vatline node accept-rollback");
+    wait_until(|| cluster.run_json(&["status"])["nodes"][3]["is_reachable"] == true);
+    cluster.run(&["node", "accept-rollback"]);
+    for (token, expected_status) in [(token, 200), (old_token, 403)] {
+        let body = json!({"ref": token, "method": "getBalance"}).to_string();
+        wait_until(|| {
+            super::load::post_request(&address, "", "/v1/query", &body)
+                .is_ok_and(|(status, _)| status == expected_status)
+        });
+    }
+}
+
+#[test]
 fn a_rollback_that_undoes_a_drain_lists_the_node_again_and_one_that_undoes_a_revocation_closes_the_cluster() {
     let (cluster, [old_token]) = start_savings(4);
     cluster.run(&["cluster", "stop"]);
