@@ -300,9 +300,10 @@ impl Connection {
         let (stream, datagram_socket) =
             timeout_at(deadline, self.open_stream()).await.map_err(build_timeout_error)??;
         let (reader, writer) = tokio::io::split(stream);
-        let welcomed = self.connect_finished.notified();
+        let (welcomed, hello_time) = (self.connect_finished.notified(), Instant::now());
         let monitor = async {
             timeout_at(deadline, welcomed).await.map_err(build_timeout_error)?;
+            self.connector.tls.handshake_times.lock().record_welcome(hello_time.elapsed());
             Err(self.monitor_node().await)
         };
         // Reading comes first, so that a stall of this process is not attributed to the node.

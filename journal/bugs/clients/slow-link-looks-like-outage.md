@@ -10,6 +10,9 @@
 
 **Failed.** An estimate from the TCP handshake still refused Node.js behind a proxy that accepts at once, since its TLS handshake took over 1.5 s. **Rejected.** Abandoning the claim would use up the attempts of its tasks.
 
+**A regression,** which another tester showed with `slow_first_handshake_hides_outage`: a pause of 2 s in a client's only handshakes delayed each later refusal by 16 s. The node's welcome now gives a second sample.
+`a_pause_in_the_first_handshakes_hides_no_outage` and "a stall in the first handshake..." failed without it.
+
 **Cost.** A client with a round trip above 94 ms learns of an outage later, and a new client of a wholly paused cluster after 5 s. A large claim is transferred at least twice, and its first lease can end meanwhile.
 During an outage, a worker can take longer to stop.
 

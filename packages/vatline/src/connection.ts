@@ -84,6 +84,7 @@ export class Connection {
   #handshake = Promise.resolve();
   #finishHandshake = () => {};
   #failureTime = -Infinity;
+  #helloTime = 0;
   #output: Buffer[] = [];
   #isWriting = false;
   #input: Buffer[] = [];
@@ -246,6 +247,7 @@ export class Connection {
       if (this.#socket) return this.#disconnect("the node answers only on a new connection");
       this.#socket = socket;
       this.#cancelDials();
+      this.#helloTime = performance.now();
       this.#queueFrame([this.#settings.hello]);
     });
     socket.on("error", (error) => disconnect(error.message));
@@ -336,6 +338,7 @@ export class Connection {
 
   #handleFrame(frame: Buffer): void {
     if (this.#status === "connecting") {
+      this.#settings.handshakeTimes.recordWelcome(performance.now() - this.#helloTime);
       const { rejection, canForward, timeMs } = decodeWelcome(frame);
       [this.rejection, this.#canForward] = [rejection, canForward];
       this.#clock = timeMs === undefined ? undefined : new NodeClock().recordReading(timeMs, 0);

@@ -19,6 +19,11 @@ export class HandshakeTimes {
     this.#durationMs = Math.min(this.#durationMs ?? durationMs, durationMs);
   }
 
+  /** It takes one round trip, and corrects a handshake that a pause of either side has delayed. */
+  recordWelcome(durationMs: number): void {
+    this.recordTlsHandshake(2 * durationMs);
+  }
+
   /** Returns how long searches may fail only because of the distance. */
   getMinOutageDelayMs(): number {
     if (this.#durationMs !== undefined) return HANDSHAKES_PER_OUTAGE * this.#durationMs;

@@ -228,6 +228,16 @@ test("the slow handshake of a distant client is no outage", async (context) => {
   assert.deepEqual([3000, 60_000].map(isUnavailableAfter), [false, true]);
 });
 
+test("a stall in the first handshake does not make a client distant", async (context) => {
+  const router = new Router(await loadClientConfig(clusterDirectory), Buffer.alloc(16), undefined);
+  context.after(() => router.close());
+  const handshake = router.getConnection(1)!.connect();
+  const readClock = performance.now.bind(performance);
+  context.mock.method(performance, "now", () => readClock() + 60_000);
+  assert.equal(await handshake, true);
+  assert.equal(router.isUnavailable(Object.assign(router.getRoute(1), { outage: { durationMs: 100_000, lastSearchTime: 0 } }), 0), true);
+});
+
 test("an argument keeps its holes and missing prototypes", async () => {
   const sparse = Object.assign(Array(5), { 1: Object.create(null), 4: Object.assign(Array(2), { 1: bank }) });
   assert.deepEqual(await bank.describeShapes(bank, [sparse, sparse[4], sparse[1], {}]), ["1,4", "1", "no prototype", ""]);

@@ -22,6 +22,11 @@ impl HandshakeTimes {
         self.duration = Some(duration.min(self.duration.unwrap_or(duration)));
     }
 
+    /// It takes one round trip, and corrects a handshake that a pause of either side has delayed.
+    pub fn record_welcome(&mut self, duration: Duration) {
+        self.record_tls_handshake(2 * duration);
+    }
+
     /// Returns how long searches may fail only because of the distance.
     pub fn get_min_outage_delay(&self) -> Duration {
         match self.duration {

@@ -633,6 +633,16 @@ async fn deploy_expects_no_version_from_a_node_that_is_cut_off_from_the_director
 #[tokio::test]
 async fn slow_handshakes_of_a_distant_client_are_no_outage() {
     let cluster = MockCluster::start(LED_BY_1).await;
-    cluster.state.lock().handshake_delay = Duration::from_millis(600);
+    cluster.state.lock().handshake_delays = [Duration::from_millis(600); 2];
     assert_eq!(send_call(&cluster.create_client()).await, Ok(Value::Array(vec![])));
+}
+
+#[tokio::test]
+async fn a_pause_in_the_first_handshakes_hides_no_outage() {
+    let cluster = MockCluster::start(LEADERLESS).await;
+    cluster.state.lock().handshake_delays = [Duration::from_secs(3), Duration::ZERO];
+    let client = cluster.create_client().with_timeout(Duration::from_secs(60));
+    // Eight such handshakes take 24 s.
+    let result = tokio::time::timeout(Duration::from_secs(22), send_call(&client)).await.unwrap();
+    assert!(matches!(result, Err(Error::Refused(failure)) if failure.code == ErrorCode::TimelineUnavailable));
 }

@@ -54,8 +54,8 @@ pub struct State {
     pub disconnecting_node: Option<u32>,
     /// This node accepts TCP connections, and starts no handshake on them.
     pub silent_node: Option<u32>,
-    /// A node waits this long before the TLS handshake, and again before its welcome.
-    pub handshake_delay: Duration,
+    /// How long a node waits before the TLS handshake, and before its welcome.
+    pub handshake_delays: [Duration; 2],
     /// A node reads nothing for this long after an operator request.
     pub admin_delay: Duration,
     pub admin_request_count: usize,
@@ -158,11 +158,11 @@ async fn serve_connection(node: u32, socket: TcpStream, acceptor: TlsAcceptor, s
     if state.lock().silent_node == Some(node) {
         return std::future::pending().await;
     }
-    let handshake_delay = state.lock().handshake_delay;
-    tokio::time::sleep(handshake_delay).await;
+    let [tls_delay, welcome_delay] = state.lock().handshake_delays;
+    tokio::time::sleep(tls_delay).await;
     let mut stream = acceptor.accept(socket).await.ok()?;
     let hello: Hello = read_frame(&mut stream).await?;
-    tokio::time::sleep(handshake_delay).await;
+    tokio::time::sleep(welcome_delay).await;
     let welcome: Welcome = match hello.operator_credential.as_deref() {
         None | Some(CREDENTIAL) => Ok(NodeId(node)),
         Some(_) => Err(Failure::new(ErrorCode::PermissionDenied, "wrong credential")),
