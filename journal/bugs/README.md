@@ -4,6 +4,7 @@
 
 ## admission
 
+- [The messages of a backfill refused the calls that send to the same vat](admission/backfill-messages-refuse-senders.md)
 - [Near the capacity, a backlog of conflicts outlasts a short fault (open)](admission/backlog-after-fault.md)
 - [Calls on healthy vats were refused for a window that a lost timeline had filled](admission/calls-shed-for-lost-stream-window.md)
 - [After a burst, transactions that shared a counter or a read committed almost nothing](admission/collapse-after-burst.md)
@@ -23,6 +24,7 @@
 
 ## backup
 
+- [The spool of a node that had missed a rollback stopped all uploads to the new archive](backup/abandoned-spool-stops-uploads.md)
 - [A node that had missed a rollback made every later backup unrecoverable](backup/absent-node-fails-recovery.md)
 - [Does a backup just after an outage stall commits?](backup/backup-after-outage.md)
 - [Backups failed although every timeline was available](backup/backup-blocked-by-unfinished-move.md)
@@ -39,6 +41,7 @@
 - [A restore that was killed in its last step could not be repeated](backup/interrupted-restore.md)
 - [A recovery did not find an archive whose `location` ends in the cluster's id](backup/location-ends-in-cluster-id.md)
 - [The loss of a cluster lost up to two upload intervals](backup/loss-is-twice-the-upload-interval.md)
+- [After a deploy with a migration, a recovery refused an intact archive](backup/migration-refutes-proof.md)
 - [A missing object from before the backup made a recovery return only the backup](backup/missing-object-before-backup.md)
 - [A recovery continued the backup of an abandoned history with an archive of the new one](backup/new-archive-continues-abandoned-backup.md)
 - [The `backup` command of 0.1.0 never ended](backup/old-backup-command.md)
@@ -629,6 +632,7 @@
 - [A restore accepted a key from before its backup](secrets/restore-accepts-older-key.md)
 - [After a restore, `replaceRef` returned the token of a revoked holder](secrets/restore-reissues-token.md)
 - [A default restore revived replaced tokens](secrets/restore-revives-tokens.md)
+- [`accept-rollback` failed while a node ran whose drain a rotation had followed](secrets/rollback-of-drain-refused-after-rotation.md)
 - [An accepted rollback made revoked references work again](secrets/rollback-undoes-revocations.md)
 - [An accepted rollback revived a replaced token](secrets/rollback-undoes-rotation.md)
 - [Leads on rotations and salvages](secrets/rotation-and-salvage-leads.md)

@@ -12,9 +12,9 @@
 
 **A regression,** which another tester showed with `slow_first_handshake_hides_outage`: a pause of 2 s in a client's only handshakes delayed each later refusal by 16 s. The node's welcome now gives a second sample.
 `a_pause_in_the_first_handshakes_hides_no_outage` and "a stall in the first handshake..." failed without it.
+The longer timeouts also delayed a worker's stop by 30 s (`worker_stops_late_in_outage`). A stop now abandons such a repeat, and its test failed before.
 
 **Cost.** A client with a round trip above 94 ms learns of an outage later, and a new client of a wholly paused cluster after 5 s. A large claim is transferred at least twice, and its first lease can end meanwhile.
-During an outage, a worker can take longer to stop.
 
 **Left.** A client whose first TCP handshake takes over 1.5 s is still refused, and the Node.js follower fails from a round trip of 1 s on.
 The Rust follower reads 16 pages at once, so by reading it has the third bug below about 2 Mbit/s.

@@ -205,7 +205,12 @@ export class TaskWorker<Input, Output> {
         await this.#verifyAccess(signal);
         if (++timeoutCount <= MAX_TIMEOUT_DOUBLING_COUNT) (call as ExtendableCall<Result>).doubleTimeout();
       }
-      return (call = error?.isRetryable ? call! : prepareCall()).send();
+      const answer = (call = error?.isRetryable ? call! : prepareCall()).send();
+      if (timeoutCount === 0) return answer;
+      // The longer timeout must not delay a stop.
+      let hasEnded = false;
+      await waitForCallback(Infinity, signal, (finish) => void answer.catch(() => {}).then(() => ((hasEnded = true), finish())));
+      return hasEnded ? answer : undefined;
     });
   }
 

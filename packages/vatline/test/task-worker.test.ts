@@ -2,6 +2,7 @@
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 
 import { RefusedError, TimeoutError } from "../dist/errors.js";
 import { TaskWorker } from "../dist/task-worker.js";
@@ -43,4 +44,24 @@ test("a worker gets a claim whose transfer takes longer than the client's timeou
   const handleTask = (input: unknown) => void inputs.push(input);
   await new TaskWorker(client as never, () => false, undefined as never, handleTask, { signal: stop.signal }).consumeTasks();
   assert.deepEqual({ inputs, claimCount }, { inputs: ["large"], claimCount: 3 });
+});
+
+test("a worker that is stopped does not wait for a claim with a longer timeout", async () => {
+  const stop = new AbortController();
+  let isRepeat = false;
+  const claim = {
+    doubleTimeout: () => (isRepeat = true),
+    send: async () => {
+      if (!isRepeat) throw new TimeoutError("no answer", "claim");
+      setImmediate(() => stop.abort());
+      return new Promise(() => {});
+    },
+  };
+  async function* getReadyPosition() {
+    yield 1;
+  }
+  const client = { prepareCall: () => ({ claimTasks: () => claim }), watch: () => ({ getReadyPosition }) };
+  const worker = new TaskWorker(client as never, () => false, undefined as never, () => {}, { signal: stop.signal });
+  const result = await Promise.race([worker.consumeTasks(), sleep(30_000, "still running", { ref: false })]);
+  assert.deepEqual({ isRepeat, result }, { isRepeat: true, result: undefined });
 });
