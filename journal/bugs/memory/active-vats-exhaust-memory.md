@@ -29,3 +29,5 @@ activates all idle vats that have any (54 s for 50,000 of them, in one run of a 
 **The pace after a rollback.** With `max_active_replica_count = 0`, `accept-rollback` took 14.9 s for 4,458 timelines, and 2.2 s with the default. Each round of 768 activations held its slots for the shortest delay of a deactivation, 1.875 s.
 A full node now deactivates such a vat without that delay, once. `reinstated_timeline_yields_its_slot_without_the_delay_of_a_deactivation` takes 26.5 s of simulated time, and took 63 s before. The command took 8.2 s in one run of an unoptimized build.
 After a kill, the search for partial transactions comes first, and took 74 s for 4,900 timelines on saturated cores. One node answers all of its reads, on a thread that works a quarter of the time. That is unchanged.
+
+With 120,000 vats, the script has since passed in 4 of 4 runs, one of a release build and three of a debug build. The command ended and all calls committed after 19 to 26 s, at a sampled peak of 146 to 204 MiB.
