@@ -373,27 +373,46 @@ mod tests {
         }
     }
 
-    #[test]
-    fn slewed_clock_reaches_no_time_before_its_only_peer() {
+    /// Exchanges heartbeats between two nodes for 250 s. After 5 s, both clocks of the first run at `rate` times the true one.
+    /// Returns the true time of each heartbeat, and the time that its recipient has reached.
+    fn list_reached_times(rate: f64) -> Vec<(Duration, Duration)> {
         let mut clocks = [ClusterClock::default(), ClusterClock::default()];
-        for step in 1..2000 {
+        let send_heartbeat = |step: u32| {
             let time = Duration::from_millis(125) * step;
-            let slew = time.saturating_sub(Duration::from_secs(5)).mul_f64(0.08);
+            let slewed_span = time.saturating_sub(Duration::from_secs(5));
+            let slewed_time = time - slewed_span + slewed_span.mul_f64(rate);
             let (sender, recipient) = (step as usize % 2, 1 - step as usize % 2);
-            let set_time = |clocks: &mut [ClusterClock; 2], time: Duration| {
-                clocks[0].now = Now { monotonic: time + slew, wall: ORIGIN + time + slew };
-                clocks[1].now = Now { monotonic: time, wall: ORIGIN + time };
+            let set_time = |clocks: &mut [ClusterClock; 2], delay: Duration| {
+                clocks[0].now = Now { monotonic: slewed_time + delay, wall: ORIGIN + slewed_time + delay };
+                clocks[1].now = Now { monotonic: time + delay, wall: ORIGIN + time + delay };
             };
-            set_time(&mut clocks, time);
+            set_time(&mut clocks, Duration::ZERO);
             let report = clocks[sender].create_report(NodeId(recipient as u32), MAX_ERROR);
             let sample = clocks[sender].create_sample(NodeId(recipient as u32));
-            set_time(&mut clocks, time + DELAY);
+            set_time(&mut clocks, DELAY);
             let clock = &mut clocks[recipient];
             report.into_iter().for_each(|report| clock.record_report(report));
             clock.record_sample(NodeId(sender as u32), sample);
             clock.count_votes(NodeId(recipient as u32), MAX_ERROR);
-            let error = clock.get_reached_time(clock.now, MAX_ERROR, true).abs_diff(ORIGIN + time);
-            assert!(error < MAX_ERROR * 3 / 2, "error={error:?} of node={recipient} at time={time:?}");
+            (ORIGIN + time, clock.get_reached_time(clock.now, MAX_ERROR, true))
+        };
+        (1..2000).map(send_heartbeat).collect()
+    }
+
+    #[test]
+    fn slewed_clock_reaches_no_time_before_its_only_peer() {
+        for (time, reached_time) in list_reached_times(1.08) {
+            let error = reached_time.abs_diff(time);
+            assert!(error < MAX_ERROR * 3 / 2, "error={error:?} at time={time:?}");
+        }
+    }
+
+    /// The last two heartbeats reach one node each.
+    #[test]
+    fn known_issue_slow_clock_delays_the_timers_of_its_only_peer() {
+        for (time, reached_time) in list_reached_times(0.92).into_iter().rev().take(2) {
+            let lag = time.saturating_sub(reached_time);
+            assert!(lag > Duration::from_secs(15), "lag={lag:?} at time={time:?}");
         }
     }
 

@@ -171,3 +171,51 @@ test("a client without a slot queries each watch that its poll has left unanswer
   const results = await Promise.all(Array.from({ length: 12 }, () => client.watch(account).getBalance().next()));
   assert.deepEqual(new Set(results.map(({ value }) => value)), new Set([1]));
 });
+
+// A browser has six connections to a host, so none remains for a call.
+test("known_issue_six_pages_without_locks_keep_six_event_streams_open", OPTIONS, async (context) => {
+  mockLocks(context, () => Promise.reject(new DOMException("The request was denied.", "SecurityError")));
+  const { client, requests } = createClient(context, 1, (request) => streamEvents(request, () => 1));
+  const pages = [client, ...Array.from({ length: 5 }, () => new BrowserClient({ urls: ["http://node-0.invalid"] }))];
+  context.after(() => pages.forEach((page) => page.close()));
+  await Promise.all(pages.map((page) => page.watch(page.getRef<Account>(TOKEN)).getBalance().next()));
+  assert.equal(requests.filter(({ url, signal }) => url.pathname === "/v1/watches" && !signal.aborted).length, 6);
+});
+
+test("known_issue_a_slow_watch_gets_no_value_while_the_page_keeps_starting_watches", OPTIONS, async (context) => {
+  context.mock.timers.enable({ apis: ["setTimeout", "Date"] });
+  context.mock.method(performance, "now", () => Date.now());
+  const waitForTimer = (durationMs: number) => new Promise((resolve) => setTimeout(resolve, durationMs));
+  const advanceTime = async (durationMs: number) => {
+    for (let elapsedMs = 0; elapsedMs < durationMs; elapsedMs += 50) {
+      context.mock.timers.tick(50);
+      await new Promise(setImmediate);
+    }
+  };
+  let [balance, lastValue]: [number, unknown] = [1, undefined];
+  // The query of the first watch takes 5 s, and the others take no time.
+  const { client, account } = createClient(context, 1, ({ body, signal }) =>
+    streamChunks(signal, async function* () {
+      const formatEvent = (index: number) => `id: ${index}\ndata: {"result":${balance}}\n\n`;
+      yield `:\n\n${[...body.keys()].slice(1).map(formatEvent).join("")}`;
+      await waitForTimer(5000);
+      yield formatEvent(0);
+      for (; !signal.aborted; await waitForTimer(1000)) yield ":\n\n";
+    }),
+  );
+  const values = client.watch(account).getBalance();
+  const readValue = () => void values.next().then(({ value }) => (lastValue = value));
+  readValue();
+  await advanceTime(6000);
+  assert.equal(lastValue, 1);
+
+  balance = 2;
+  readValue();
+  for (let second = 0; second < 60; second++) {
+    void client.watch(account).getBalance().next().catch(() => {});
+    await advanceTime(1000);
+  }
+  assert.equal(lastValue, 1, "the slow watch has got a value, so this is no known issue");
+  await advanceTime(30_000);
+  assert.equal(lastValue, 2);
+});

@@ -407,3 +407,31 @@ fn a_backfill_reaches_an_idle_vat_after_a_page_of_vats_that_do_not_finish() {
     assert_eq!(cluster.find_leader(last_vat), None);
     cluster.wait_until(15 * SECOND, |cluster| cluster.find_leader(last_vat).is_some());
 }
+
+/// The upgrade fails in every vat, and each leader reports the failures of its active vats.
+#[test]
+fn known_issue_the_status_omits_the_failures_of_idle_vats_beyond_a_page() {
+    let mut cluster = Cluster::start(1, 1);
+    deploy(&mut cluster, 1, DeployMode::Ordinary).unwrap();
+    let mut vats = Vec::from_iter((0..41).flat_map(|_| cluster.create_vats(NodeId(1), 100, None)));
+    vats.iter().for_each(|&vat| write_class_count(&mut cluster, vat, "Root", 1));
+    vats.sort_unstable();
+    let response = start_deploy(&mut cluster, 2, DeployOptions { check_limit: Some(0), ..DeployOptions::default() });
+    finish_deploy(&mut cluster, response.unwrap()).unwrap();
+    cluster.run_for(16 * SECOND);
+    // The directory has deferred the first page, whose last vats now yield to the 4 others.
+    deactivate_vat(&mut cluster, vats[4095]);
+    cluster.run_for(5 * SECOND);
+    let failure = Failure::new(ErrorCode::ApplicationError, "no price");
+    let create_failure = |timeline| ObjectFailure {
+        timeline,
+        object: ObjectId([1; 12]),
+        class_name: "Root".into(),
+        failure: failure.clone(),
+    };
+    let failures = vats.iter().copied().filter(|&vat| cluster.find_leader(vat).is_some()).map(create_failure).collect();
+    cluster.get_process(NodeId(1)).leaders.failures = failures;
+    cluster.run_for(SECOND);
+    let status = get_status(&mut cluster);
+    assert_eq!((status.classes[0].remaining_count, status.failed_count), (4100, 4099));
+}

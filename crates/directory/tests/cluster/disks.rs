@@ -9,6 +9,8 @@ use vatline_model::{
     *,
 };
 
+use vatline_storage::DiskCondition;
+
 use crate::harness::{Cluster, DiskImage, SECOND, build_member};
 
 /// Returns a cluster with vats, and `count` nodes that share some of them and are a minority of the directory.
@@ -571,4 +573,45 @@ fn empty_disk_that_first_meets_an_omitted_node_spreads_no_abandoned_map() {
     assert!(cluster.get_process(nodes[0]).directory.get_report().timeline_count > timeline_count);
     cluster.partition(&[]);
     assert_timeline_counts(&mut cluster, timeline_count);
+}
+
+#[test]
+fn known_issue_change_of_owner_beside_a_node_that_is_down_stops_their_vats() {
+    for (condition, has_leader) in [(DiskCondition::Intact, true), (DiskCondition::AttributesChanged, false)] {
+        let (mut cluster, vats, nodes) = start_cluster(2, 1);
+        crash_nodes(&mut cluster, &nodes);
+        cluster.start_process(nodes[0], condition);
+        cluster.run_for(30 * SECOND);
+        assert_eq!(cluster.find_leader(vats[0]).is_some(), has_leader, "condition={condition:?}");
+    }
+}
+
+/// As after a rollback of release 0.4.0, the disks of the vat's nodes lack a move that the map and the added node have. The
+/// other disks are from a second cluster that was equal until that move.
+#[test]
+fn known_issue_vat_stays_under_replicated_after_an_undone_move_to_a_node_that_keeps_its_disk() {
+    let [(mut cluster, vats, nodes), (mut fork, ..)] = [(); 2].map(|()| start_cluster(3, 1));
+    let (vat, kept_nodes, added_node) = (vats[0], &nodes[..2], cluster.get_replicas(TimelineId::DIRECTORY)[2]);
+    let other_nodes = cluster.get_replicas(TimelineId::DIRECTORY);
+    cluster.crash_node(nodes[2]);
+    let request = DirectoryRequest::MoveTimeline { timeline: vat, replicas: [kept_nodes, &[added_node]].concat() };
+    cluster.wait_until(30 * SECOND, |cluster| cluster.ask::<Progress>(request.clone()).unwrap().is_complete);
+
+    // No node may have witnessed more writes of these disks than they have.
+    crash_nodes(&mut fork, &other_nodes);
+    for value in 0..500_u32 {
+        fork.write_row(vat, Key::new(KeySpace::Object), Row::from_value(&value.to_le_bytes()));
+        fork.run_for(SECOND / 100);
+    }
+    crash_nodes(&mut cluster, kept_nodes);
+    for &node in kept_nodes {
+        cluster.restore_disk(node, fork.save_disk(node));
+        cluster.start_node(node);
+    }
+    cluster.run_for(200 * SECOND);
+    assert!(cluster.find_leader(vat).is_some());
+    assert!(
+        cluster.get_status().under_replicated_timelines.contains(&vat),
+        "the vat is repaired, so this is no known issue"
+    );
 }

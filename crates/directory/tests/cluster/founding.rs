@@ -46,3 +46,21 @@ fn no_timeline_is_founded_again_while_any_founder_has_its_disk() {
         cluster.check_vats(&vats);
     }
 }
+
+#[test]
+fn known_issue_founders_that_all_lose_their_disks_and_keep_their_permits_found_an_empty_cluster() {
+    let mut cluster = Cluster::start(3, 1);
+    let nodes = cluster.get_running_nodes();
+    let vat = cluster.create_vats(nodes[0], 1, None)[0];
+    nodes.iter().for_each(|&node| cluster.crash_node(node));
+    cluster.permit_holders = nodes.clone();
+    for &node in &nodes {
+        cluster.erase_disk(node);
+        cluster.start_node(node);
+    }
+    cluster.run_for(10 * SECOND);
+    cluster.wait_until_healthy(10 * SECOND);
+    assert_eq!(cluster.get_status().lost_timelines, []);
+    // `create_vats` checks that the vat has no claim row.
+    assert!(cluster.create_vats(nodes[0], 1, None).contains(&vat));
+}

@@ -126,7 +126,7 @@ impl Cluster {
         self.start_process(node, DiskCondition::Copied);
     }
 
-    fn start_process(&mut self, node: NodeId, disk_condition: DiskCondition) {
+    pub fn start_process(&mut self, node: NodeId, disk_condition: DiskCondition) {
         let now = self.now();
         let machine = self.machines.entry(node).or_insert_with(|| Machine {
             disk: SimulatedDisk::new(self.rng.random()),

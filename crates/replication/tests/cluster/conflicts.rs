@@ -375,3 +375,15 @@ fn later_member_of_the_same_history_gets_the_vote_of_a_replica_that_is_behind() 
         commit_steps(&mut cluster);
     }
 }
+
+/// After its restart, node 2 has applied nothing that contradicts node 4, and node 1 is down.
+#[test]
+fn known_issue_later_member_overwrites_an_acknowledged_entry_of_the_only_running_node() {
+    let mut cluster = start_cluster_with_later_member(&[[1, 2, 4]], 1, 5);
+    let step_count = get_step_count(&cluster);
+    [NODE_2, NODE_4].into_iter().for_each(|node| cluster.start_node(node));
+    cluster.run_for(ms(10_000));
+    // The acknowledged step is replaced with the 5 steps of the other history.
+    let [own, other] = [NODE_2, NODE_4].map(|node| cluster.describe_replica(node, TIMELINE));
+    assert_eq!((own.turn_count, own.digest), (step_count - 1 + 5, other.digest));
+}

@@ -266,3 +266,14 @@ fn known_issue_a_change_that_its_value_does_not_reveal_commits() {
         assert!(run_body(wrong_body).is_ok(), "the lost change is now detected, so this is no known issue");
     }
 }
+
+/// The read is still queued at the write, and its copy is not tracked. Release 0.4.0 aborts these calls.
+#[test]
+fn known_issue_a_change_of_a_copy_whose_read_was_pending_at_a_write_commits() {
+    for body in [
+        "const old = map.get(1); map.set(1, { count: 5 }); (await old).count++;",
+        "const old = map.scan(); map.set(1, { count: 5 }); (await old)[0][1].count++;",
+    ] {
+        assert!(run_body(body).is_ok(), "the lost change is now detected, so this is no known issue");
+    }
+}

@@ -4,7 +4,10 @@ use vatline_bundle::{DeployMode, DeployPlan};
 use vatline_model::{ErrorCode, Reference};
 use vatline_value::Value;
 
-use crate::{backfills::build_application, harness::*};
+use crate::{
+    backfills::{build_application, describe_bundle},
+    harness::*,
+};
 
 const METHODS: &str = "async join(index: Ref<Catalog>) { await this.joinIndex(index, getRef(this)); }
     leave(index: Ref) { return this.leaveIndex(index); }";
@@ -264,4 +267,23 @@ fn the_migration_of_an_index_can_change_the_member_whose_update_starts_it() {
         fixture.call_item("destroyItem", &[]);
         fixture.expect_keys("[]");
     }
+}
+
+#[test]
+fn known_issue_an_edit_of_an_accessor_that_an_earlier_release_has_indexed_leaves_stale_entries() {
+    let members = "get genre() { return 'jazz'; }";
+    let (mut fixture, mut bundle) = (Fixture::new(members), compile_source(&format_source("Indexed", members)));
+    // Release 0.4.0 takes an accessor for a field.
+    for module in &mut bundle.modules {
+        module.code = module.code.replace("isField(this, name)", "name in this");
+    }
+    let plan = fixture.harness.plan_deploy(&describe_bundle(&bundle), DeployMode::Ordinary, &[]).unwrap();
+    fixture.harness.install_application(plan.application);
+    fixture.call_with_index("join");
+
+    fixture.harness.deploy(&format_source("Indexed", &members.replace("jazz", "pop")));
+    fixture.harness.finish_backfill().unwrap();
+    fixture.expect_keys(r#"["jazz"]"#);
+    fixture.call_item("setField", &["note".into(), "a".into()]);
+    fixture.expect_keys(r#"["pop"]"#);
 }

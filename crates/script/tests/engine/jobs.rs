@@ -229,3 +229,33 @@ fn a_new_subclass_must_read_the_arguments_of_a_running_job() {
     fixture.cluster.harness.store.messages.clear();
     assert_eq!(plan_subclass(&fixture, retyped, &[]), Ok(()));
 }
+
+/// The vats of the first 32 cursors become unavailable after the creation of those cursors.
+#[test]
+fn known_issue_32_stalled_cursors_delay_the_other_vats() {
+    for (stalled_count, expected_visit_count) in [(31, 9), (32, 0)] {
+        let (mut fixture, mut stalled_vats) = (Fixture::new(40, 0), BTreeSet::new());
+        let stalled_steps = fixture.deliver_except(|message| {
+            message.method == "listBatch"
+                && stalled_vats.len() < stalled_count
+                && stalled_vats.insert(message.target.timeline)
+        });
+        assert_eq!(fixture.get_progress()["succeededCount"], expected_visit_count);
+        fixture.deliver_all(stalled_steps);
+        fixture.expect_one_visit_each();
+    }
+}
+
+/// Release 0.2.0 could mark a vat with objects as abandoned.
+#[test]
+fn known_issue_a_job_finishes_without_a_vat_that_is_wrongly_marked_as_abandoned() {
+    let mut fixture = Fixture::new(3, 0);
+    let skipped_item = fixture.items[1];
+    fixture.cluster.harness.store.abandoned_vats.insert(skipped_item.timeline);
+    fixture.deliver_all(Vec::new());
+    assert_eq!(
+        fixture.get_progress(),
+        serde_json::json!({"status": "finished", "succeededCount": 2, "failedCount": 0})
+    );
+    expect_json(fixture.cluster.harness.call_on(skipped_item, "getVisitCount", &[]), "0");
+}

@@ -31,7 +31,7 @@ pub fn deploy_bundle(bundle: &Bundle) -> Harness {
     harness
 }
 
-fn create_project_directory() -> tempfile::TempDir {
+pub fn create_project_directory() -> tempfile::TempDir {
     let directory = tempfile::tempdir().unwrap();
     let packages = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../node_modules");
     std::os::unix::fs::symlink(packages, directory.path().join("node_modules")).unwrap();

@@ -34,6 +34,7 @@ mod model;
 mod modules;
 mod pending_messages;
 mod queries;
+mod queue_inputs;
 mod queued_writes;
 mod races;
 mod random_applications;

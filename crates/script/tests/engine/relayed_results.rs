@@ -9,7 +9,10 @@ use proptest::{
 use vatline_model::{ErrorCode, Failure};
 use vatline_value::Value;
 
-use crate::{harness::*, libraries::deploy_with_packages};
+use crate::{
+    harness::*,
+    libraries::{create_project_directory, deploy_bundle, deploy_with_packages},
+};
 
 const CASE_COUNT: usize = 150;
 /// The ways in which the result of `check()` reaches `sell()`.
@@ -59,7 +62,11 @@ const LOCKS: &[&str] = &[
 
 /// Returns a root whose method `run(index, jobs)` runs `forms[index]` for each job under `Promise.all`.
 fn deploy_forms(forms: &[&str]) -> Harness {
-    deploy_with_packages(&format!(
+    deploy_with_packages(&format_forms(forms))
+}
+
+fn format_forms(forms: &[&str]) -> String {
+    format!(
         "import {{ Persistent, getRef }} from 'vatline'; import pLimit from 'p-limit';
          import pMap, {{ pMapIterable }} from 'p-map';
          const defer = (start) => {{ const {{ promise, resolve }} = Promise.withResolvers(); start(resolve); return promise; }};
@@ -85,7 +92,7 @@ fn deploy_forms(forms: &[&str]) -> Harness {
            }}
          }}",
         String::from_iter(forms.iter().map(|form| format!("() => {form},\n")))
-    ))
+    )
 }
 
 /// Each job has a key, a count of items, and the lengths of two pauses.
@@ -212,4 +219,46 @@ fn expect_commits(forms: &[&str]) {
         }));
     }
     assert!(errors.is_empty(), "{errors:#?}");
+}
+
+/// Like [`deploy_forms`], with the class `JobQueue` of a package. Like that of p-queue, its `add` is async.
+fn deploy_forms_with_queue(forms: &[&str]) -> Harness {
+    let package_source = "export default class JobQueue {
+          jobs = []; isRunning = false;
+          async add(job) {
+            return new Promise((resolve, reject) => {
+              this.jobs.push(async () => {
+                try { resolve(await job()); } catch (error) { reject(error); }
+                this.isRunning = false; this.startNext();
+              });
+              this.startNext();
+            });
+          }
+          startNext() { if (!this.isRunning && this.jobs.length > 0) { this.isRunning = true; this.jobs.shift()(); } }
+        }";
+    let directory = create_project_directory();
+    let (package_path, entry_path) =
+        (directory.path().join("app/node_modules/job-queue"), directory.path().join("app/app.ts"));
+    std::fs::create_dir_all(&package_path).unwrap();
+    std::fs::write(package_path.join("package.json"), r#"{"type": "module", "exports": "./index.js"}"#).unwrap();
+    std::fs::write(package_path.join("index.js"), package_source).unwrap();
+    std::fs::write(&entry_path, format!("import JobQueue from 'job-queue'; {}", format_forms(forms))).unwrap();
+    deploy_bundle(&vatline_compiler::compile_file(&entry_path).unwrap_or_else(|error| panic!("{error}")))
+}
+
+#[test]
+fn known_issue_a_queue_with_an_async_method_aborts_complete_updates_and_hides_a_race() {
+    let mut harness = deploy_forms_with_queue(&[
+        "(locks[key] ??= new JobQueue()).add(order)",
+        "((promise) => (locks[0] ??= new JobQueue()).add(() => sellIf(promise)))(check())",
+    ]);
+    let result = run_jobs(&mut harness, 0, &[[1, 1, 0, 2], [0, 1, 2, 0], [1, 1, 1, 2]]);
+    expect_failure(result, ErrorCode::UnawaitedCall, "race on");
+    expect_json(run_jobs(&mut harness, 1, &[[1, 3, 1, 0], [0, 1, 1, 0]]), "-1");
+}
+
+#[test]
+fn known_issue_a_single_job_aborts_if_a_then_callback_changes_what_its_mappers_have_read() {
+    let mut harness = deploy_forms(&["pMap([1, 2], check).then(sell)"]);
+    expect_failure(run_jobs(&mut harness, 0, &[[0, 1, 1, 1]]), ErrorCode::UnawaitedCall, "race on");
 }

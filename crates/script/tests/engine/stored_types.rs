@@ -3,6 +3,7 @@
 pub mod complete_types;
 mod earlier_names;
 mod random_edits;
+mod remaining_gaps;
 
 use vatline_model::ErrorCode;
 

@@ -409,6 +409,28 @@ mod tests {
     }
 
     #[test]
+    fn known_issue_a_node_that_loses_its_secrets_and_their_version_takes_them_for_never_rotated() {
+        let temporary_directory = tempfile::tempdir().unwrap();
+        let directory = create_cluster(&temporary_directory.path().join("cluster"));
+        let config = Config::load(&directory.get_config_path(NODE)).unwrap();
+        std::fs::create_dir_all(&config.data_directory).unwrap();
+        let start_node = || {
+            let mut installed = InstalledSecrets::load(&config).unwrap();
+            installed.attach_data_directory(&config).unwrap();
+            installed
+        };
+        build_update(&directory, &mut Rotation::load(&directory).unwrap());
+        let rotated = start_node();
+        assert_eq!(rotated.secrets().version, 1);
+        std::fs::remove_file(&rotated.path).unwrap();
+        assert!(start_node().is_lost());
+
+        std::fs::remove_file(VersionFile::new(&config).path).unwrap();
+        let restarted = start_node();
+        assert_eq!((restarted.secrets().version, restarted.is_lost()), (0, false));
+    }
+
+    #[test]
     fn a_secrets_file_takes_effect_only_in_its_own_cluster() {
         for (authority_count, has_id) in [0, 1, 3, 4].into_iter().flat_map(|count| [(count, true), (count, false)]) {
             let temporary_directory = tempfile::tempdir().unwrap();

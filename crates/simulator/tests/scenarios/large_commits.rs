@@ -2,10 +2,10 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use vatline_model::{MemoryBudget, TimelineId, Timestamp, TurnEffect, TurnView};
+use vatline_model::{MemoryBudget, TimelineId, Timestamp, TurnEffect, TurnView, client::ResponseBody};
 use vatline_simulator::{
     Simulation,
-    cluster::Crash,
+    cluster::{ClusterOptions, Crash},
     workload::{Set, Step},
 };
 
@@ -208,6 +208,26 @@ fn inline_call_with_many_keys_is_admitted_as_a_large_commit() -> TestResult {
         assert_eq!(simulation.clients.pending_task_count(), 1 + usize::from(is_large), "scan_count={scan_count}");
         simulation.cluster.set_paused(receiver, false);
         assert_eq!(wait_for_errors(&mut simulation, &[large_task, task])?, [None; 2]);
+    }
+    Ok(())
+}
+
+/// A round trip of 400 ms carries one window of parts, which is about 1,000 rows. So the uploads take 8 s and 39 s.
+#[test]
+fn known_issue_call_whose_upload_takes_over_20_s_does_not_commit() -> TestResult {
+    for (row_count, is_commit_expected) in [(20_000, true), (100_000, false)] {
+        let options = ClusterOptions { network_latency: Duration::from_millis(200), ..ClusterOptions::new(3) };
+        let mut simulation = Simulation::new(1, options);
+        simulation.cluster.network.has_jitter = false;
+        simulation.deploy(2)?;
+        simulation.run_for(Duration::from_secs(5))?;
+        let steps = (0..row_count).map(|element| Step::Insert { set: Set::Rows(B), element });
+        let (_, task) = simulation.submit_call(A, steps.collect());
+        simulation
+            .run_until(Duration::from_secs(300), |simulation| simulation.clients.get_task(task).result.is_some())?;
+        let is_committed =
+            matches!(simulation.clients.get_task(task).result, Some((_, ResponseBody::Committed { .. })));
+        assert_eq!(is_committed, is_commit_expected, "row_count={row_count}");
     }
     Ok(())
 }

@@ -2,10 +2,16 @@
 
 use std::time::Duration;
 
-use vatline_model::{ClusterVersion, Key, KeyRange, KeySpace, NodeId, Row, TimelineId, Timelines, Timestamp, TurnView};
+use vatline_model::{
+    Caller, ClusterVersion, Key, KeyRange, KeySpace, NodeId, Row, SessionId, TimelineId, Timelines, Timestamp,
+    TransactionId, TurnView,
+    client::{Call, CallKind, RequestBody, ResponseBody},
+};
 use vatline_simulator::{
     Simulation,
+    clients::Route,
     cluster::{ClusterOptions, Crash, WALL_CLOCK_ORIGIN},
+    workload::{METHOD, encode_payload, get_target},
 };
 
 use crate::support::*;
@@ -132,5 +138,61 @@ fn clocks_of_sequential_calls_ascend_after_a_quick_restart() -> TestResult {
             }
         }
     }
+    Ok(())
+}
+
+#[test]
+fn known_issue_clocks_of_sequential_calls_without_a_common_node_are_reversed() -> TestResult {
+    let mut simulation = Simulation::new(1, ClusterOptions::new(9));
+    simulation.deploy(9)?;
+    let placement = simulation.clients.placement.clone();
+    let first_nodes = &placement[B.0 as usize];
+    let is_disjoint = |vat: &TimelineId| placement[vat.0 as usize].iter().all(|node| !first_nodes.contains(node));
+    let second_vat = (3..=9).map(TimelineId).find(is_disjoint).expect("a vat shares no node with B");
+    for vat in [B, second_vat] {
+        let leader = simulation.find_leader(vat)?;
+        simulation.clients.set_leader_hint(vat, leader);
+    }
+    simulation.run_for(Duration::from_secs(2))?;
+    // The nodes tolerate a difference of 100 ms.
+    for &node in first_nodes {
+        simulation.set_wall_clock_origin(node, WALL_CLOCK_ORIGIN + Duration::from_millis(80));
+    }
+    for vat in [B, second_vat] {
+        let (_, task) = simulation.submit_call(vat, vec![append(vat, 0)]);
+        expect_commit(&mut simulation, task)?;
+    }
+    let clocks = [B, second_vat].map(|vat| read_last_turn(&mut simulation, vat, |turn| turn.timestamp));
+    assert!(clocks[1] < clocks[0], "clocks={clocks:?} ascend, so this is no known issue");
+    Ok(())
+}
+
+/// An outcome request aborts an unused id durably, and the record shows the whole session of a client library.
+#[test]
+fn known_issue_the_recorded_id_of_a_call_can_abort_the_next_call_of_its_session() -> TestResult {
+    let mut simulation = start_cluster()?;
+    let (target, route) = (simulation.cluster.key.issue_token(get_target(A)), Route::Node(simulation.find_leader(A)?));
+    let send_request = |simulation: &mut Simulation, body| {
+        let time = simulation.time();
+        let task = simulation.clients.submit_request(time, route, body);
+        simulation.wait_for_task(task, TIMEOUT)
+    };
+    let send_call = |simulation: &mut Simulation, number| {
+        let id = TransactionId::Numbered { session: SessionId([9; 16]), number };
+        let arguments = encode_payload(&simulation.generator.create_program(vec![append(A, 0)]));
+        let call =
+            Call { kind: CallKind::Retained, id, target, method: METHOD.into(), arguments, acknowledged: Vec::new() };
+        send_request(simulation, RequestBody::Call(call))
+    };
+    assert!(matches!(send_call(&mut simulation, 0)?, ResponseBody::Committed { .. }));
+    let id = read_last_turn(&mut simulation, A, |turn| match turn.decode_details().0.call.unwrap().caller {
+        Caller::Numbered { session, number } => {
+            TransactionId::Numbered { session: session.clear_secret(), number: number + 1 }
+        }
+        _ => panic!("the last turn has no numbered id"),
+    });
+    send_request(&mut simulation, RequestBody::Outcome { target, id })?;
+    let response = send_call(&mut simulation, 1)?;
+    assert!(matches!(response, ResponseBody::Aborted { .. }), "response={response:?}");
     Ok(())
 }

@@ -116,3 +116,11 @@ fn a_conversion_gives_each_object_of_format_1_its_own_version() {
     expect_json(harness.call_on(used, "read", &[]), "[110, 100, 1]");
     expect_json(harness.call_on(idle, "read", &[]), "[110, null, 1]");
 }
+
+/// Both accounts existed at the deploy with `fee = 1`.
+#[test]
+fn known_issue_an_idle_object_that_is_used_before_its_backfill_gets_the_last_initializer() {
+    let (mut harness, [used, idle]) = store_accounts(&FIRST_RELEASE);
+    expect_json(harness.call_on(used, "read", &[]), "[110, 100, 1]");
+    expect_json(harness.call_on(idle, "read", &[]), "[190, null, 9]");
+}
