@@ -141,8 +141,9 @@ struct Planner<'a> {
     node_headers: BTreeMap<NodeId, NodeHeaders>,
     corrections: ClockCorrections,
     former_leaders: FormerLeaders,
-    /// The blocks that the plan needs and cannot decode, each with that error. The archive lacks them, unless a copy follows.
-    damaged_blocks: Vec<(BlockRecord, String)>,
+    /// The blocks that the plan needs and cannot decode, each with that error and the point that is restorable without its object.
+    /// The archive lacks them, unless a copy follows.
+    damaged_blocks: Vec<(BlockRecord, String, Point)>,
 }
 
 impl<'a> Planner<'a> {
@@ -344,7 +345,11 @@ impl<'a> Planner<'a> {
                 Ok(run) => runs.push((block, run)),
                 Err(error) => {
                     damaged_offsets.insert(range.start);
-                    self.damaged_blocks.push((*block, format!("cannot use {}: {error:#}", id.to_path())));
+                    self.damaged_blocks.push((
+                        *block,
+                        format!("cannot use {}: {error:#}", id.to_path()),
+                        self.complete,
+                    ));
                 }
             }
         }
@@ -443,6 +448,11 @@ impl<'a> Planner<'a> {
         }
     }
 
+    /// Returns the first of `damaged_blocks` of which the archive has no copy.
+    fn find_unreplaced_block(&self) -> Option<&(BlockRecord, String, Point)> {
+        self.damaged_blocks.iter().find(|(block, ..)| !self.progress.has_entries(block.timeline, &block.span))
+    }
+
     /// Returns why the archive may be complete only up to an earlier point than its nodes had reached.
     fn find_defect(&self) -> Option<String> {
         let defects = self.defects.values().chain(&self.ended_defects);
@@ -453,8 +463,7 @@ impl<'a> Planner<'a> {
             });
         let timeline = self.limiting_timeline;
         let has_gap = self.progress.timelines.get(&timeline).is_some_and(|timeline| timeline.has_gap);
-        let is_unreplaced = |(block, _): &&(BlockRecord, _)| !self.progress.has_entries(block.timeline, &block.span);
-        (self.damaged_blocks.iter().find(is_unreplaced).map(|(_, damage)| damage.clone()))
+        (self.find_unreplaced_block().map(|(_, damage, _)| damage.clone()))
             .or(defect.map(|(defect, _)| defect.clone()))
             .or(rolled_back
                 .map(|(id, _)| format!("it continues after timeline={id} has returned to old data directories")))
@@ -490,6 +499,9 @@ impl<'a> Planner<'a> {
             }
             _ => format!("its uploads of timeline={} end", self.limiting_timeline),
         };
+        // The replay refuses a cut above the point before a damaged object.
+        let last_time =
+            self.find_unreplaced_block().map_or(last_time, |&(.., point)| self.times.find_restorable_time(point));
         bail!("{cause}; the last restorable time is --until {}", format_time(last_time))
     }
 

@@ -384,6 +384,25 @@ fn the_time_that_a_damaged_block_names_is_restorable_although_a_waiting_call_ext
 }
 
 #[test]
+fn the_time_that_a_damaged_block_of_the_directory_names_is_restorable() {
+    let mut model = Model::start_with_backup();
+    model.run_for(1200);
+    // The uploads of vat 2 lag, so the restorable point still rises after the damaged object.
+    let next_id = model.next_ids.remove(&2).unwrap();
+    model.run_for(1599);
+    let turn = model.vats[1].turns.last().unwrap().clone();
+    model.vats[0].turns.push(turn);
+    model.next_ids.insert(2, next_id);
+    model.run_for(3000);
+    let path = model.directory.path().join(CLUSTER_ID).join("log/1/0/0/5");
+    let mut bytes = fs::read(&path).unwrap();
+    let offset = Index::decode(&bytes).unwrap().locate_blocks().next().unwrap().1.end - 1;
+    bytes[offset] ^= 1;
+    fs::write(path, bytes).unwrap();
+    assert!(model.expect_failure("cannot use log/1/0/0/5") > convert_ms(3000));
+}
+
+#[test]
 fn a_missing_object_before_the_backup_is_an_error() {
     let mut model = Model::start();
     model.run_for(3500);
