@@ -34,6 +34,7 @@
 - [A backup held executions that the cluster had aborted](backup/backup-with-aborted-attempt.md)
 - [A backup stored a key that the cluster no longer used](backup/backup-with-outdated-key.md)
 - [A damaged copy of a run failed a recovery, and the time that the error named failed too](backup/damaged-block-fails-recovery.md)
+- [The time that the plan named for a damaged block could fail](backup/damaged-directory-block-names-late-time.md)
 - [A recovery took the uploads of empty disks for proof that a vat had not started](backup/empty-disks-prove-vat-unstarted.md)
 - [With a full spool and a small memory budget, calls and outcome requests got no answer](backup/full-spool-leaves-calls-unanswered.md)
 - [A spare that was idle during a backup stopped every recovery at that backup](backup/idle-spare-stops-recovery.md)
