@@ -316,3 +316,24 @@ fn a_reservation_that_an_earlier_engine_has_stored_refuses_every_incompatible_ch
     assert!(plan_source(&harness, &changed).is_err_and(|conflict| conflict.contains("a node of release 0.4.0")));
     assert!(plan_source(&harness, JOB_SOURCE).is_ok());
 }
+
+#[test]
+fn known_issue_a_pending_timer_gets_an_argument_that_its_new_parameter_type_misreads() {
+    for (old_type, new_type, argument) in [
+        ("{ name: string }", "{ name: string; isVerified?: boolean }", r#"{"name": "a", "isVerified": true}"#),
+        ("`user_${string}`", "`order_${string}`", r#""user_1""#),
+    ] {
+        let format_source = |parameter_type: &str| {
+            format_item(&format!(
+                "start(value: any) {{ send(getRef(this), {{ delayMs: 1000 }}).expire(value); }}
+                 expire(value: {parameter_type}) {{ return value; }}"
+            ))
+        };
+        let mut cluster = Cluster::new(&format_source(old_type));
+        let item = cluster.create_item();
+        cluster.harness.call_on(item, "start", &[parse_json(argument)]).unwrap();
+        cluster.deploy(&format_source(new_type));
+        let (message, _) = cluster.harness.store.messages.remove(0);
+        expect_json(cluster.deliver_message(message), argument);
+    }
+}

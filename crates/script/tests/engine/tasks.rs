@@ -191,3 +191,30 @@ fn a_deploy_keeps_the_reply_method_of_a_task_without_a_reservation() {
     ["forwardOutcome", "handleMail"].into_iter().for_each(|method| deliver_messages(&mut cluster, method));
     try_deploy(&mut cluster.harness, build_application("handleResult", "fifth", newest)).unwrap();
 }
+
+#[test]
+fn known_issue_a_task_of_cluster_version_1_that_follows_the_dry_run_loses_its_reply_method() {
+    let plan_deploy = |harness: &Harness, method: &str, cluster_version| {
+        let members = format!(
+            "{method}(id: string, outcome: unknown) {{}}
+             sendMail(queue: Ref<MailQueue>) {{
+               return queue.enqueueTask('mail', {{ replyTo: getRef(this), replyMethod: '{method}' }});
+             }}"
+        );
+        let application = build_queue_application(&members, "", cluster_version);
+        harness.plan_deploy(&application, DeployMode::Ordinary, &[]).unwrap()
+    };
+    let mut harness = Harness::new("export default class Root extends Persistent {}");
+    harness.install_application(plan_deploy(&harness, "handleMail", ClusterVersion::FIRST).application);
+    let queue = harness.call_for_reference("createQueue", &[]);
+    let plan = plan_deploy(&harness, "handleResult", SupportedVersions::THIS_RELEASE.newest);
+    harness.perform_dry_run(&plan).unwrap();
+    harness.call("sendMail", &[queue.into()]).unwrap();
+    harness.install_application(plan.application);
+    harness.finish_backfill().unwrap();
+
+    let mut cluster = Cluster { harness, accepted_changes: Vec::new() };
+    assert_eq!(run_tasks(&mut cluster, queue), ["mail"]);
+    let (message, _) = cluster.harness.store.messages.pop().expect("the task leaves a message");
+    expect_failure(cluster.deliver_message(message), ErrorCode::MethodNotAllowed, "handleMail");
+}

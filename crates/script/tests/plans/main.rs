@@ -6,5 +6,6 @@ mod harness;
 mod legacy;
 mod modes;
 mod queries;
+mod remaining_gaps;
 mod steps;
 mod versions;

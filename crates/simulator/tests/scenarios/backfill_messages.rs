@@ -46,15 +46,26 @@ struct Measurement {
 
 /// Offers `call_rate` calls a second for `seconds`, during a backfill of `document_count` objects, each of which sends `message_count` messages.
 fn measure_backfill(document_count: u32, message_count: u32, call_rate: u32, seconds: u32) -> Result<Measurement> {
-    let mut runner =
-        ApplicationCluster::new(1, ClusterOptions::new(3)).with_processors(ProcessorCosts::for_large_machine(10));
-    let root = runner.deploy_sources(&[("app.ts", &SOURCE.replace("$MIGRATION", ""))])?;
-    let search = runner.run_requests(vec![Request::call(root, "createDocuments", [document_count.into()])])?.remove(0);
     let migration = format!(
         "static version = 2;
         protected migrate() {{ for (let index = 0; index < {message_count}; index++) send(this.search).addTerm(index ? 0 : 1); }}"
     );
-    runner.deploy_sources(&[("app.ts", &SOURCE.replace("$MIGRATION", &migration))])?;
+    measure_migration(SOURCE, &migration, document_count, call_rate, seconds)
+}
+
+/// Like [`measure_backfill`], for a variant of [`SOURCE`] and the members that its second deploy adds to `Document`.
+fn measure_migration(
+    source: &str,
+    migration: &str,
+    document_count: u32,
+    call_rate: u32,
+    seconds: u32,
+) -> Result<Measurement> {
+    let mut runner =
+        ApplicationCluster::new(1, ClusterOptions::new(3)).with_processors(ProcessorCosts::for_large_machine(10));
+    let root = runner.deploy_sources(&[("app.ts", &source.replace("$MIGRATION", ""))])?;
+    let search = runner.run_requests(vec![Request::call(root, "createDocuments", [document_count.into()])])?.remove(0);
+    runner.deploy_sources(&[("app.ts", &source.replace("$MIGRATION", migration))])?;
     let mut measurement = Measurement::default();
     for _ in 0..seconds {
         let mut calls = (1..=call_rate).map(|index| ScheduledRequest {
@@ -90,5 +101,22 @@ fn backfill_ends_with_a_bounded_outbox_while_calls_overload_the_handlers() -> Re
     let measurement = measure_backfill(300, 1, 200, 60)?;
     assert!(measurement.refused_call_count > 3000, "the handlers were not overloaded: {measurement:?}");
     assert!(measurement.upgrade_count == 300 && measurement.max_undelivered_count <= 200, "{measurement:?}");
+    Ok(())
+}
+
+/// The documents have vats of their own, and the root sends their messages.
+#[test]
+fn known_issue_messages_that_a_backfill_sends_from_another_node_refuse_calls() -> Result<()> {
+    let source = SOURCE
+        .replace("import { create,", "import { create, getRef,")
+        .replace("public search: Ref<Search>", "public search: Ref<Search>, public root: Ref<Root>")
+        .replace("create(Document, [search])", "create(Document, [search, getRef<Root>(this)], { newVat: true })")
+        .replace(
+            "  addTerm(search:",
+            "  addTerms(search: Ref<Search>) { for (let index = 0; index < 2000; index++) send(search).addTerm(0); } addTerm(search:",
+        );
+    let migration = "static version = 2; protected async migrate() { await this.root.addTerms(this.search); }";
+    let measurement = measure_migration(&source, migration, 18, 20, 6)?;
+    assert!(measurement.refused_call_count > 5, "{measurement:?} has few refusals, so this is no known issue");
     Ok(())
 }
