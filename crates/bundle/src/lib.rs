@@ -16,6 +16,7 @@
 
 mod guard;
 pub mod legacy;
+mod parser_stack;
 mod plan;
 mod schema;
 mod source_map;
@@ -188,7 +189,9 @@ impl Bundle {
 
     pub fn decode(encoded: &[u8]) -> Result<Self, DecodeError> {
         let bundle: Self = match split_header(encoded)? {
-            (version, body) if legacy::FORMAT_VERSIONS.contains(&version) => legacy::decode_bundle(version, body)?,
+            (version, body) if legacy::FORMAT_VERSIONS.contains(&version) => {
+                parser_stack::run_on_parser_stack(body.len(), || legacy::decode_bundle(version, body))?
+            }
             (1..=FORMAT_VERSION, body) => ciborium::from_reader(body)?,
             (format_version, _) => return Err(DecodeError::UnsupportedVersion { format_version }),
         };

@@ -30,7 +30,7 @@ use self::classes::{ClassView, list_classes};
 pub use self::{acceptances::describe_unneeded_acceptance, recovery::request_conversion};
 use crate::{
     Backfill, Bundle, ClassGenerations, DecodeError, FieldOrigin, GenerationId, MessageHistory, Precision, Schema,
-    UnreadableMessages, legacy,
+    UnreadableMessages, legacy, parser_stack::run_on_parser_stack,
 };
 
 #[derive(Clone, Copy)]
@@ -104,6 +104,11 @@ struct Planner<'a> {
 
 impl DeployPlan {
     pub fn new(request: &DeployRequest) -> Result<Self, PlanError> {
+        let bundle_bytes = request.candidate.bundle.len().max(request.active.map_or(0, |active| active.bundle.len()));
+        run_on_parser_stack(bundle_bytes, || Self::compare_applications(request))
+    }
+
+    fn compare_applications(request: &DeployRequest) -> Result<Self, PlanError> {
         let mut active = request.active.map(decode_bundle).transpose()?.flatten();
         let candidate = match active {
             Some(_) => Some(Bundle::decode(&request.candidate.bundle)?),
