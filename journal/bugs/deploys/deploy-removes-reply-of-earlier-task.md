@@ -25,3 +25,6 @@ Its dry run reads the tasks, and refuses one that has such a reply and no reserv
 A bundle has two more optional fields. In a cluster that has had the queues of 0.4.0, the first incompatible change of each method, and each removal of a class, has a dry run and a backfill of all queues. That stays so after their tasks have finished, because a plan knows no counts.
 
 The dry run does not see such a task in a hotfix or a revert during a backfill, beyond `--check-limit`, or if the class of 0.4.0 enqueues it meanwhile. It then ends as before.
+
+Nor does it while the queue's leader runs 0.4.0, which ignores `changed_replies`. A tester, which is a model, showed that with `mixed_cluster_deploy_removes_reply`. That stays open:
+such a node cannot report its tasks, so the only safe rule would refuse every change of a method during a rolling upgrade, with or without a task.

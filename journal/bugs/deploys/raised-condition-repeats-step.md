@@ -27,5 +27,9 @@ The four tests of finished steps that use `REPEATED_STEP` in `crates/script/test
 
 ## Costs and limits
 
-A deploy that deletes a finished step, and has one of its statements in a new step with other changes, needs the confirmation: it equals the mistake.
+A deploy that deletes a finished step, and has one of its writes in a new step with other changes, needs the confirmation: it equals the mistake.
 A statement that is edited while its condition rises is a new one. An unchanged condition with another named constant counts as false, even if that constant rises.
+
+A tester, which is a model, showed those limits with `raised_condition_repeats_step_in_other_forms`: an addition within an object literal or a concise callback, and a condition in a variable or in `? :`.
+They stay open, with the test `known_issue_a_raised_condition_repeats_an_edited_statement_or_one_with_an_indirect_condition`. No one rule covers them. Comparing the parts of an expression
+would [refuse more correct steps](shared-statement-refuses-new-step.md), since `price: line.price * 100` and a copied property look alike, and the other forms need the values of variables.

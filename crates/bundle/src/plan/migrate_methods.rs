@@ -4,12 +4,13 @@
 //! the comments and the formatting.
 
 use std::{
+    cmp::Reverse,
     collections::{BTreeMap, BTreeSet},
     rc::Rc,
 };
 
 use oxc::{
-    allocator::Allocator,
+    allocator::{Allocator, Vec as ArenaVec},
     ast::ast::*,
     ast_visit::{Visit, walk},
     span::{GetSpan, Span},
@@ -124,6 +125,7 @@ fn read_function(
     let parameter = function.parameters.items.get(parameter_index).and_then(|item| item.pattern.get_identifier_name());
     let (code, parameter_name) = (&*function.module.code, parameter.map_or("", |name| name.as_str()));
     let mut scanner = BodyScanner { parameter_name, ..Default::default() };
+    scanner.add_declarations(function.statements);
     // `reachability` is the condition under which no earlier statement has returned.
     let (mut statements, mut reachability, mut follows_return) = (Vec::new(), VersionCondition::Unknown, false);
     for statement in function.statements {
@@ -152,6 +154,7 @@ fn read_function(
         follows_return |= scanner.has_return(statement.span()) && scanner.uses_parameter(statement.span());
     }
     statements.retain(|statement| !is_super_call(&statement.text));
+    scanner.read_inputs(code);
     let collector = PartCollector { code, scanner: &scanner, lineage, version_initializer };
     let parts = collector.list_parts(function.statements, function.name == "migrate");
     (MigrateMethod { statements, parts, calls_super: scanner.calls_super }, scanner.calls)
@@ -160,6 +163,15 @@ fn read_function(
 fn is_super_call(text: &str) -> bool {
     let suffix = text.trim_start_matches("await").strip_prefix("super.migrate");
     suffix.is_some_and(|suffix| !suffix.starts_with(is_identifier_part))
+}
+
+/// Code that decides whether an effect runs, or with which values.
+struct EffectInput {
+    span: Span,
+    /// The code that it can affect.
+    scope: Span,
+    /// The variables that it declares. If there are any, it affects only the code that names one.
+    names: Vec<String>,
 }
 
 #[derive(Default)]
@@ -174,6 +186,9 @@ pub(super) struct BodyScanner<'b> {
     return_spans: Vec<Span>,
     /// The expressions of the expression statements that contain no other.
     effect_spans: Vec<Span>,
+    inputs: Vec<EffectInput>,
+    /// The result of [`Self::read_inputs`], in descending order, so that a declaration follows its uses.
+    input_texts: Vec<(EffectInput, String)>,
     calls: Vec<VersionCall>,
     /// Strings, regular expressions and the text of templates, in ascending order.
     literal_spans: Vec<Span>,
@@ -216,6 +231,55 @@ impl BodyScanner<'_> {
         spans.into_iter().map(|span| self.read_text(code, &[span])).filter(|text| !is_super_call(text)).collect()
     }
 
+    /// Takes the `inputs` that do not use the parameter, and reads their text. Call it after visiting the whole function.
+    fn read_inputs(&mut self, code: &str) {
+        for input in std::mem::take(&mut self.inputs) {
+            if !self.uses_parameter(input.span) {
+                let text = self.read_text(code, &[input.span]);
+                self.input_texts.push((input, text));
+            }
+        }
+        self.input_texts.sort_by_key(|(input, _)| Reverse(input.span.start));
+    }
+
+    /// Returns the text of the tests, the collections of loops and the declarations that can affect the statement at `span`,
+    /// except those that use the parameter.
+    pub fn list_inputs(&self, code: &str, span: Span) -> Vec<String> {
+        let is_related =
+            |input: &EffectInput| span.contains_inclusive(input.span) || input.scope.contains_inclusive(span);
+        let list_words = |span: Span| span.source_text(code).split(|character| !is_identifier_part(character));
+        let (mut words, mut texts) = (BTreeSet::from_iter(list_words(span)), Vec::new());
+        for (input, text) in self.input_texts.iter().filter(|(input, _)| is_related(input)) {
+            if input.names.is_empty() || input.names.iter().any(|name| words.contains(&**name)) {
+                words.extend(list_words(input.span));
+                texts.push(text.clone());
+            }
+        }
+        texts
+    }
+
+    fn add_declarations(&mut self, block: &[Statement]) {
+        for statement in block {
+            let Statement::VariableDeclaration(declaration) = statement else { continue };
+            let scope = statement.span().merge(block[block.len() - 1].span());
+            self.inputs.extend(declaration.declarations.iter().map(|declarator| {
+                let names = declarator.id.get_binding_identifiers().iter().map(|id| id.name.to_string()).collect();
+                EffectInput { span: declarator.span, scope, names }
+            }));
+        }
+    }
+
+    /// Adds each operand of a conjunction separately, because another one can compare the parameter.
+    fn add_input(&mut self, mut value: &Expression, scope: Span) {
+        while let Expression::LogicalExpression(logical) = value
+            && logical.operator.is_and()
+        {
+            self.inputs.push(EffectInput { span: logical.right.span(), scope, names: Vec::new() });
+            value = &logical.left;
+        }
+        self.inputs.push(EffectInput { span: value.span(), scope, names: Vec::new() });
+    }
+
     pub fn count_parameter_uses(&self, span: Span) -> usize {
         self.parameter_uses.iter().filter(|&&other| span.contains_inclusive(other)).count()
     }
@@ -250,7 +314,21 @@ impl<'a> Visit<'a> for BodyScanner<'_> {
         }
     }
 
+    fn visit_statements(&mut self, statements: &ArenaVec<'a, Statement<'a>>) {
+        self.add_declarations(statements);
+        walk::walk_statements(self, statements);
+    }
+
     fn visit_statement(&mut self, statement: &Statement<'a>) {
+        let input = match statement {
+            Statement::IfStatement(branch) => Some(&branch.test),
+            Statement::ForStatement(repetition) => repetition.test.as_ref(),
+            Statement::ForInStatement(repetition) => Some(&repetition.right),
+            Statement::ForOfStatement(repetition) => Some(&repetition.right),
+            Statement::WhileStatement(repetition) => Some(&repetition.test),
+            _ => None,
+        };
+        input.into_iter().for_each(|input| self.add_input(input, statement.span()));
         self.return_spans.extend(matches!(statement, Statement::ReturnStatement(_)).then(|| statement.span()));
         let bodies = match statement {
             Statement::IfStatement(branch) => [Some(&branch.consequent), branch.alternate.as_ref()],
@@ -268,6 +346,11 @@ impl<'a> Visit<'a> for BodyScanner<'_> {
         walk::walk_expression_statement(self, statement);
         if self.effect_spans.len() == effect_count {
             self.effect_spans.push(statement.expression.span());
+        } else if let Expression::CallExpression(call) = &statement.expression
+            && let Some(callee) = call.callee.as_member_expression()
+        {
+            // The collection of a `forEach`.
+            self.add_input(callee.object(), statement.span);
         }
     }
 

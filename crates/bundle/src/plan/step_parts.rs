@@ -14,6 +14,10 @@ use super::{
 pub(super) struct StepPart {
     /// The text of its innermost expression statements. It is not empty.
     effects: Vec<String>,
+    /// See [`BodyScanner::list_inputs`].
+    inputs: Vec<String>,
+    /// Whether it is one call of a function, or of a method of `this` or of a variable. Different steps can share that.
+    is_helper_call: bool,
     uses_from_version: bool,
     context: PartContext,
 }
@@ -31,9 +35,16 @@ impl StepPart {
     fn can_run(&self, from_version: u32) -> bool {
         self.context.condition.can_yield(true, from_version)
     }
+
+    /// Returns its effects without the calls of `console`, and their inputs. It is empty if it has no other effect.
+    fn list_signature(&self) -> Vec<&String> {
+        let effects = Vec::from_iter(self.effects.iter().filter(|effect| !effect.starts_with("console.")));
+        if effects.is_empty() { effects } else { effects.into_iter().chain(&self.inputs).collect() }
+    }
 }
 
-/// Returns whether `parts` would run, for `from_version`, all effects of a part that those objects have already run.
+/// Returns whether `parts` would run, for `from_version`, all effects of a part that those objects have already run, with
+/// the same inputs. A call of a helper counts only if the rest of its step would run again too.
 ///
 /// `active_parts` are those of the active deploy. If `is_hotfix`, the objects have yet to run that deploy's step. Otherwise
 /// a higher version without a new effect or `changes_fields` can only ask for the same statements again.
@@ -53,6 +64,7 @@ pub(super) fn repeats_step(
     });
     let effects = Vec::from_iter(running_parts.iter().flat_map(|part| &part.effects));
     let is_new = |effect: &&String| active_parts.iter().all(|part| !part.effects.contains(effect));
+    let running_texts = Vec::from_iter(running_parts.iter().flat_map(|part| part.list_signature()));
     let is_repeated = |part: &StepPart| {
         let is_previous_step = !is_hotfix && part.can_run(previous_version);
         // The running copy of a part that stays under its own condition is a new step. That of an older copy is not enough.
@@ -64,9 +76,15 @@ pub(super) fn repeats_step(
         (is_previous_step || !part.can_run(from_version))
             && !part.uses_from_version
             && !is_kept
-            && part.effects.iter().all(|effect| effects.contains(&effect))
+            && part.list_signature().iter().all(|text| running_texts.contains(text))
     };
-    (is_hotfix || changes_fields || effects.iter().any(is_new)) && active_parts.iter().any(is_repeated)
+    let writing_parts = Vec::from_iter(active_parts.iter().filter(|part| !part.list_signature().is_empty()));
+    let is_step_repeated = |part: &StepPart| {
+        let mut step = writing_parts.iter().filter(|other| other.context.tests.starts_with(&part.context.tests));
+        step.all(|other| is_repeated(other))
+    };
+    (is_hotfix || changes_fields || effects.iter().any(is_new))
+        && writing_parts.iter().any(|part| is_repeated(part) && (!part.is_helper_call || is_step_repeated(part)))
 }
 
 pub(super) struct PartCollector<'b> {
@@ -130,7 +148,9 @@ impl PartCollector<'_> {
             }
             _ => {
                 let effects = self.scanner.list_effects(self.code, statement);
-                let part = StepPart { effects, uses_from_version, context: context.clone() };
+                let inputs = self.scanner.list_inputs(self.code, statement.span());
+                let is_helper_call = is_helper_call(statement);
+                let part = StepPart { effects, inputs, is_helper_call, uses_from_version, context: context.clone() };
                 Vec::from_iter(Some(part).filter(|part| !part.effects.is_empty()))
             }
         };
@@ -183,6 +203,19 @@ impl PartCollector<'_> {
         Some(text) == self.version_initializer
             || owner.is_some_and(|owner| owner == "this.constructor" || self.lineage.contains(&owner))
     }
+}
+
+fn is_helper_call(statement: &Statement) -> bool {
+    let value = match statement {
+        Statement::ExpressionStatement(statement) => Some(&statement.expression),
+        Statement::ReturnStatement(exit) => exit.argument.as_ref(),
+        _ => None,
+    };
+    let value = if let Some(Expression::AwaitExpression(wait)) = value { Some(&wait.argument) } else { value };
+    let Some(Expression::CallExpression(call)) = value else { return false };
+    let receiver = call.callee.as_member_expression().map_or(&call.callee, MemberExpression::object);
+    let has_callback = call.arguments.iter().filter_map(Argument::as_expression).any(Expression::is_function);
+    matches!(receiver, Expression::ThisExpression(_) | Expression::Identifier(_)) && !has_callback
 }
 
 pub(super) fn get_loop_body<'a, 'b>(statement: &'b Statement<'a>) -> Option<&'b Statement<'a>> {

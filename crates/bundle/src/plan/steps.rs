@@ -255,8 +255,8 @@ impl<'a> StepChecker<'a> {
             } else if repeats_step(active_parts, &execution.methods[name].parts, version, is_hotfix, changes_fields) {
                 findings.push(format!(
                     "{name}.migrate has a statement of a finished step that would run again, because its condition can be \
-                     true for fromVersion={version}; delete it or put it under `if (fromVersion < {version})`, or confirm \
-                     with `{}` that it is to run again",
+                     true for fromVersion={version}; if the new step needs it too, confirm with `{}`, and otherwise delete \
+                     it or put it under `if (fromVersion < {version})`",
                     format_acceptance(name)
                 ));
             }

@@ -254,25 +254,25 @@ const REPEATED_STEP: &str = "Item.migrate has a statement of a finished step tha
 #[test]
 fn a_finished_step_under_a_condition_that_holds_again_needs_a_confirmation() {
     for step in [
-        "if (from < BOUND) { console.log(1); ADDITION }",
-        "if (from < BOUND) console.log(1); if (from < 3) { ADDITION }",
-        "if (from + 1 === BOUND && this.isOpen) { console.log(1); ADDITION }",
-        "if (from < BOUND) for (const a of [1]) { console.log(a); ADDITION }",
-        "if (from < BOUND) [1].forEach((a) => { console.log(a); ADDITION });",
-        "if (from >= BOUND) return; console.log(1); ADDITION",
-        "try { if (from < BOUND) { console.log(1); ADDITION } } catch {}",
-        "switch (from) { case BOUND - 1: console.log(1); ADDITION }",
+        "if (from < BOUND) { this.count++; ADDITION }",
+        "if (from < BOUND) this.count++; if (from < 3) { ADDITION }",
+        "if (from + 1 === BOUND && this.isOpen) { this.count++; ADDITION }",
+        "if (from < BOUND) for (const a of [1]) { this.count += a; ADDITION }",
+        "if (from < BOUND) [1].forEach((a) => { this.count += a; ADDITION });",
+        "if (from >= BOUND) return; this.count++; ADDITION",
+        "try { if (from < BOUND) { this.count++; ADDITION } } catch {}",
+        "switch (from) { case BOUND - 1: this.count++; ADDITION }",
         "if (from < BOUND) { ADDITION return this.convert(); }",
     ] {
-        let [old, new] = [("2", ""), ("3", "console.log(2);")]
+        let [old, new] = [("2", ""), ("3", "this.total++;")]
             .map(|(bound, addition)| step.replace("BOUND", bound).replace("ADDITION", addition));
         let (active, source) = (Deploy::new(&format_source(2, &[&old])), format_source(3, &[&new]));
         active.expect_refusal(&source, &[], REPEATED_STEP);
         active.deploy_source(&source, &["Item"]).deploy_source(&source, &["--hotfix"]);
         active.deploy_source(&format_source(3, &[STEP_3]), &[]);
     }
-    let active = Deploy::new(&format_source(2, &["console.log(1);"]));
-    active.expect_refusal(&format_source(3, &["if (from < 3) console.log(1);", STEP_3]), &[], REPEATED_STEP);
+    let active = Deploy::new(&format_source(2, &["this.count++;"]));
+    active.expect_refusal(&format_source(3, &["if (from < 3) this.count++;", STEP_3]), &[], REPEATED_STEP);
 }
 
 #[test]
@@ -285,7 +285,7 @@ fn a_finished_step_whose_condition_follows_the_version_needs_a_confirmation() {
         "from === Item.version - 1",
     ] {
         let format_steps = |version: u32, test: &str, step: &str| {
-            let migration = format_migration(&[&format!("if ({test}) console.log(1);"), step]);
+            let migration = format_migration(&[&format!("if ({test}) this.count++;"), step]);
             format!("const VERSION = {version}; {}", format_item(&format!("static version = VERSION; {migration}")))
         };
         let source = format_steps(2, test, "");
@@ -309,7 +309,7 @@ fn a_new_step_can_have_the_text_of_a_finished_step_that_stays() {
         ),
         ("switch (from) { case 1: A break; }", "switch (from) { case 2: A B break; case 1: A break; }"),
         ("switch (from) { case 1: A break; }", "switch (from) { case 2: B break; case 1: A break; }"),
-        ("if (from < 2) for (const a of [1]) { console.log(a); A }", "if (from < 3) for (const a of [1]) { B A }"),
+        ("if (from < 2) for (const a of [1]) { this.count += a; A }", "if (from < 3) for (const a of [1]) { B A }"),
         (
             "for (let v = from; v < Item.version; v++) { if (v === 1) A }",
             "for (let v = from; v < Item.version; v++) { if (v === 1) A if (v === 2) B }",
@@ -317,23 +317,105 @@ fn a_new_step_can_have_the_text_of_a_finished_step_that_stays() {
         // Without another change, it can only be meant to run again.
         ("if (from < 2) A", "if (from < 3) A"),
     ] {
-        let [old, new] = [old, new].map(|step| step.replace('A', "console.log(1);").replace('B', "console.log(2);"));
+        let [old, new] = [old, new].map(|step| step.replace('A', "this.count++;").replace('B', "this.total++;"));
         let source = format_source(3, &[&new]);
         Deploy::new(&format_source(2, &[&old])).deploy_source(&source, &[]).deploy_source(&source, &["--hotfix"]);
     }
-    let [second, third, fourth] = [2, 3, 4].map(|bound| format!("if (from < {bound}) console.log(1);"));
-    let (active, addition) = (Deploy::new(&format_source(3, &[&second, &third])), "if (from < 4) console.log(2);");
+    let [second, third, fourth] = [2, 3, 4].map(|bound| format!("if (from < {bound}) this.count++;"));
+    let (active, addition) = (Deploy::new(&format_source(3, &[&second, &third])), "if (from < 4) this.total++;");
     active.deploy_source(&format_source(4, &[&third, &fourth, addition]), &[]);
     active.expect_refusal(&format_source(4, &[&second, &fourth, addition]), &[], REPEATED_STEP);
 }
 
 #[test]
 fn a_hotfix_that_repeats_a_finished_step_needs_a_confirmation() {
-    let active = Deploy::new(&format_source(2, &[STEP_2])).deploy_source(&format_source(3, &[STEP_2, STEP_3]), &[]);
-    let source = format_source(3, &[&STEP_2.replace('2', "3"), STEP_3]);
+    let step = "if (from < 2) this.count++;";
+    let active = Deploy::new(&format_source(2, &[step])).deploy_source(&format_source(3, &[step, STEP_3]), &[]);
+    let source = format_source(3, &[&step.replace('2', "3"), STEP_3]);
     active.expect_refusal(&source, &["--hotfix"], REPEATED_STEP);
     active.deploy_source(&source, &["--hotfix", "Item"]);
-    active.deploy_source(&format_source(3, &[STEP_2, &STEP_3.replace("< 3", "=== 2")]), &["--hotfix"]);
+    active.deploy_source(&format_source(3, &[step, &STEP_3.replace("< 3", "=== 2")]), &["--hotfix"]);
+}
+
+fn format_step(version: u32, statements: &str) -> String {
+    format_source(version, &[&format!("if (from < {version}) {{ {statements} }}")])
+}
+
+#[test]
+fn a_new_step_can_share_a_log_line_a_helper_or_a_write_of_other_values_with_a_deleted_step() {
+    for (step, old, new) in [
+        (
+            "for (const [key, old] of this.list()) { const price = PART; this.prices.set(key, price); }",
+            "old * 9",
+            "old + 1",
+        ),
+        ("const rate = PART; const price = this.price * rate; this.price = price;", "100", "2"),
+        ("for (const line of PART) line.price *= 100;", "this.lines", "this.refunds"),
+        ("PART.forEach((line) => { line.price *= 100; });", "this.lines", "this.refunds"),
+        ("if (PART) this.discount = 5;", "this.isMember", "this.isStudent"),
+        ("PART console.log('migrated');", "this.count++;", ""),
+        ("PART console.log('migrated');", "", "this.count++;"),
+        ("PART this.refresh();", "this.count++;", ""),
+        ("PART this.#refresh(); logger.info('migrated'); return refresh(this);", "this.count++;", ""),
+    ] {
+        let [old, new] = [old, new].map(|part| step.replace("PART", part));
+        let [old, new] = [format_step(2, &old), format_step(3, &format!("this.total++; {new}"))]
+            .map(|source| source.replace("static version", "#refresh() {} static version"));
+        Deploy::new(&old).deploy_source(&new, &[]);
+    }
+    let [old, new] = [(2, "isMember"), (3, "isStudent")].map(|(version, field)| {
+        format_source(
+            version,
+            &[&format!("if (from < {version} && this.{field}) {{ this.discount = 5; this.{field} = false; }}")],
+        )
+    });
+    Deploy::new(&old).deploy_source(&new, &[]);
+    let guarded = |version, step| {
+        format_source(
+            version,
+            &["if (from >= Item.version) return; if (from < 2) this.count++;", step, "this.refresh();"],
+        )
+    };
+    Deploy::new(&guarded(2, "")).deploy_source(&guarded(3, "if (from < 3) this.total++;"), &[]);
+}
+
+#[test]
+fn a_repeated_write_or_a_whole_repeated_step_needs_a_confirmation() {
+    for (old, new) in [
+        ("this.convert(); console.log('second');", "this.convert(); console.log('third');"),
+        ("this.convert(); this.refresh();", "this.convert(); this.refresh();"),
+        ("this.lines.push(1); this.unit = 1;", "this.lines.push(1); this.unit = 2;"),
+        ("const unit = 1; this.count *= 9; this.unit = unit;", "const unit = 2; this.count *= 9; this.unit = unit;"),
+        (
+            "const rate = 9; if (this.isOpen) this.count *= rate;",
+            "const a = 1, rate = 9; if (this.isOpen) this.count *= rate;",
+        ),
+        (
+            "for (const line of this.lines) { console.log(line); line.price++; }",
+            "for (const line of this.lines) line.price++;",
+        ),
+    ] {
+        let (active, source) = (Deploy::new(&format_step(2, old)), format_step(3, &format!("{new} this.total++;")));
+        active.expect_refusal(&source, &[], REPEATED_STEP);
+        active.expect_refusal(&source, &[], "if the new step needs it too, confirm with `--accept-change Item`");
+        active.deploy_source(&source, &["Item"]);
+    }
+}
+
+/// Each deploy is accepted, and multiplies the stored values a second time.
+#[test]
+fn known_issue_a_raised_condition_repeats_an_edited_statement_or_one_with_an_indirect_condition() {
+    for (step, addition) in [
+        ("if (from < BOUND) this.line = { price: this.line.price * 100, ADDITION };", "currency: 'EUR'"),
+        ("if (from < BOUND) this.lines.forEach((line) => (line.price *= 100 ADDITION));", ", line.currency = 'EUR'"),
+        ("const isOld = from < BOUND; if (isOld) { this.price *= 100; ADDITION }", "this.total++;"),
+        ("this.price *= from < BOUND ? 100 : 1; ADDITION", "if (from < 3) this.total++;"),
+    ] {
+        let [old, new] = [(2, ""), (3, addition)].map(|(version, addition)| {
+            format_source(version, &[&step.replace("BOUND", &version.to_string()).replace("ADDITION", addition)])
+        });
+        Deploy::new(&old).deploy_source(&new, &[]);
+    }
 }
 
 #[test]
@@ -383,5 +465,23 @@ fn the_steps_in_another_file_are_compared() {
         assert!(refusal.as_ref().is_some_and(|refusal| refusal.contains("has a new statement")), "{refusal:?}");
         assert_eq!(active.plan_application(&compile_steps("2", &[STEP_2]), &[]).err(), None);
         assert_eq!(active.plan_application(&compile_steps("3", &[STEP_2, STEP_3]), &[]).err(), None);
+    }
+}
+
+#[test]
+fn a_plan_reads_long_expressions_on_the_stack_of_a_worker() {
+    fn run_on_stack<T: Send>(stack_bytes: usize, task: impl FnOnce() -> T + Send) -> T {
+        let builder = std::thread::Builder::new().stack_size(stack_bytes);
+        std::thread::scope(|scope| builder.spawn_scoped(scope, task).unwrap().join().unwrap())
+    }
+    let [sum, conjunction] = [" + ", " && "].map(|operator| vec!["Item.name"; 40_000].join(operator));
+    let step = format!("if (from < 2 && {conjunction}) this.text = {sum};");
+    for source in [format!("{} const text = {sum};", format_source(2, &[STEP_2])), format_source(2, &[&step])] {
+        let [long, short] =
+            [source, format_source(2, &[])].map(|source| run_on_stack(256 << 20, || Deploy::new(&source)));
+        run_on_stack(2 << 20, || {
+            assert_eq!(short.plan_application(&long.application, &["Item"]).err(), None);
+            assert_eq!(long.plan_application(&short.application, &[]).err(), None);
+        });
     }
 }
