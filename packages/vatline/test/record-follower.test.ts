@@ -27,8 +27,16 @@ function createRefusal(code: "overloaded" | "timeline_unavailable"): Response {
 }
 
 /** Timeline 1 has one committed turn and the leader 2, unless `getState` differs. `handleRead` answers the requests for pages. */
-function createFollower(handleRead: Handler, deadNode?: number, pendingTurnCount = 0, getState = () => ({}), cursor?: RecordCursor): RecordFollower {
+function createFollower(
+  handleRead: Handler,
+  deadNode?: number,
+  pendingTurnCount = 0,
+  getState = () => ({}),
+  cursor?: RecordCursor,
+  roundTripMs = 0,
+): RecordFollower {
   const exchange = async (node: number, body: Buffer) => {
+    if (roundTripMs > 0) await new Promise((resolve) => setTimeout(resolve, roundTripMs));
     const { directory, record } = JSON.parse(body.subarray(body.indexOf('{"')).toString());
     if (directory === "list_members") {
       return createReply(NODES.map((id) => ({ member: { id }, state: id === deadNode ? "dead" : "active" })));
@@ -169,4 +177,19 @@ test("each source gets the leader's epochs, by which it omits discarded turns", 
   };
   const follower = createFollower(handleRead, undefined, 0, () => ({ lastTurn: EPOCH_ENDS[1] }));
   assert.deepEqual((await follower.readBatches(10_000, undefined).next()).value?.turns, [TURN]);
+});
+
+test("known_issue_a_follower_fails_if_its_round_trip_exceeds_1_s", { timeout: 60_000 }, async (context) => {
+  context.mock.timers.enable({ apis: ["setTimeout", "Date"] });
+  context.mock.method(performance, "now", () => Date.now());
+  for (const [roundTripMs, expected] of [[900, [TURN]], [1100, "timeline_unavailable"]] as const) {
+    const follower = createFollower(() => createReply({ turns: [TURN] }), undefined, 0, undefined, undefined, roundTripMs);
+    let outcome: unknown;
+    void follower.readBatches(10_000, undefined).next().then(({ value }) => (outcome = value?.turns), (error) => (outcome = error.code ?? error));
+    while (outcome === undefined && !context.signal.aborted) {
+      context.mock.timers.tick(50);
+      await new Promise(setImmediate);
+    }
+    assert.deepEqual(outcome, expected, `roundTripMs=${roundTripMs}`);
+  }
 });
