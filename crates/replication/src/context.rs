@@ -36,7 +36,8 @@ use crate::{
 const MAX_FREED_CACHE_BYTES: usize = 1 << 20;
 /// The multiple of `max_uncheckpointed_bytes` above which leaders are backlogged, however often the node has restarted.
 const BACKLOGGED_LOG_FACTOR: usize = 2;
-/// The multiple above which followers drop entries. It is larger, because a leader's checkpoints can stall later.
+/// The multiple above which followers drop the entries that a leader can commit without them. It is larger, because a
+/// leader's checkpoints can stall later.
 const OVERRUN_LOG_FACTOR: usize = 3;
 
 pub(crate) struct Context {
@@ -63,6 +64,8 @@ pub(crate) struct Context {
     pub followers: Followers,
     /// For the small entries of other leaders while the disk is overrun, so that large writers do not stop quiet timelines.
     overrun_reserve: ByteReserve,
+    /// While the log is overrun: each leader's commit index, and when it first sent uncommitted entries with that index.
+    pending_commits: FxHashMap<TimelineId, (u64, Duration)>,
     pub fence_ceiling: FenceCeiling,
     pub started_at: Duration,
     /// The delivery of the message that is being handled, which its acceptance takes too.
@@ -94,6 +97,17 @@ pub(crate) struct Context {
     pub encode_buffer: Vec<u8>,
     pub spare_raft_messages: Vec<raft::eraftpb::Message>,
     pub spare_raft_entries: Vec<raft::eraftpb::Entry>,
+}
+
+/// What a follower's admission needs of an `Append` with entries.
+pub(crate) struct AppendSummary<'a> {
+    pub timeline: TimelineId,
+    /// The follower's.
+    pub membership: &'a Membership,
+    pub byte_count: usize,
+    pub last_index: u64,
+    /// The leader's.
+    pub commit_index: u64,
 }
 
 /// The timelines that need work, so that nothing has to scan the idle ones. Any item can be stale.
@@ -161,6 +175,7 @@ impl Context {
             active_version: ClusterVersion::FIRST,
             followers: Followers::default(),
             overrun_reserve: ByteReserve::new(config.checkpoint_bytes / 4),
+            pending_commits: FxHashMap::default(),
             fence_ceiling,
             started_at: now,
             wall: Duration::ZERO,
@@ -267,9 +282,16 @@ impl Context {
             || self.cache_account.pinned_bytes >= self.config.memory.get_shard_bytes() / 12
     }
 
-    /// Returns whether the disk has room for `byte_count` of entries from the leader of `timeline`.
-    pub fn admit_entries(&mut self, timeline: TimelineId, byte_count: usize) -> bool {
-        let is_log_overrun = self.has_uncheckpointed_bytes_above(OVERRUN_LOG_FACTOR);
+    /// Returns whether the disk has room for the entries of `append`.
+    pub fn admit_entries(&mut self, append: &AppendSummary) -> bool {
+        let &AppendSummary { timeline, byte_count, .. } = append;
+        let is_log_overrun = if self.has_uncheckpointed_bytes_above(OVERRUN_LOG_FACTOR) {
+            // A new leader serves nothing until its whole log has committed, so only the memory budget stops a required voter.
+            !self.is_required_for_commit(append) || self.config.memory.is_exhausted()
+        } else {
+            self.pending_commits.clear();
+            false
+        };
         // Elections, whose entries are empty, and the commands of operators continue.
         if is_log_overrun && byte_count > 0 && timeline != TimelineId::DIRECTORY {
             return false;
@@ -280,6 +302,21 @@ impl Context {
         }
         self.overrun_reserve.refill_shares(|_| true);
         true
+    }
+
+    /// Returns true if the other available voters are no majority, or have left entries uncommitted for half a tick.
+    fn is_required_for_commit(&mut self, append: &AppendSummary) -> bool {
+        let &AppendSummary { timeline, membership, last_index, commit_index, .. } = append;
+        if !membership.is_majority(|member| member.id.node != self.config.node && self.is_available(member)) {
+            return true;
+        } else if last_index <= commit_index {
+            return false;
+        }
+        let (known_index, pending_since) = self.pending_commits.entry(timeline).or_insert((commit_index, self.now));
+        if *known_index != commit_index {
+            (*known_index, *pending_since) = (commit_index, self.now);
+        }
+        self.now >= *pending_since + self.config.tick_interval / 2
     }
 
     /// Returns true if the disk is too far behind even for the entries of other leaders, whose work has been admitted.

@@ -14,6 +14,6 @@ and a leader can have room while its followers have passed the first limit. Both
 
 **Cost.** A node that replays more than twice the limit, as after a crash and a lower budget, refuses large calls until its first checkpoint has finished.
 
-**Limit.** Each start still refills the reserve for small turns, which is 1/512 of the budget. Queries and outcome requests run on it. Followers do not accept such turns beyond their own limit.
+**Limit.** Each start still refills the reserve for small turns, which is 1/512 of the budget. Queries and outcome requests run on it. Followers did not accept such turns beyond their own limit, which was [a bug](../backup/full-spool-after-shard-change.md).
 
 **Tests.** `restarts_of_all_nodes_admit_a_bounded_log_while_checkpoints_stall` and `restarts_of_a_follower_admit_a_bounded_log_while_its_checkpoints_stall`, which both failed before.

@@ -39,7 +39,7 @@ use vatline_storage::LogSequence;
 
 use crate::{
     GroupMember, Membership, ReplicaId,
-    context::Context,
+    context::{AppendSummary, Context},
     entry_log::EntryLog,
     message::{Delivery, LogPosition, NodeMessage, ReplicaMessage, Route},
     record::{HardState, Record, ReplicaImage, RowSlot, StoredReplica},
@@ -255,16 +255,22 @@ impl Replica {
             return;
         }
         let is_for_raft = match &message {
-            &ReplicaMessage::Append { term, commit_index, ref entries, .. } => {
+            &ReplicaMessage::Append { term, previous, commit_index, ref entries } => {
                 // The leader retransmits what a backlogged follower drops. Transactions hold their memory until
                 // their entries commit, so under any pressure small entries pass, and large ones one at a time.
                 let lacks_memory = entries.first().is_some_and(|entry| entry.data.len() as u64 > MAX_APPEND_BYTES)
                     && context.outbox.get_unsynced_bytes() as u64 > MAX_APPEND_BYTES
                     && context.config.memory.is_overdrawn();
-                let byte_count = entries.iter().map(|entry| entry.data.len()).sum();
+                let append = AppendSummary {
+                    timeline: self.timeline,
+                    membership: self.membership(),
+                    byte_count: entries.iter().map(|entry| entry.data.len()).sum(),
+                    last_index: previous.index.saturating_add(entries.len() as u64),
+                    commit_index,
+                };
                 if !self.has_rows() {
                     self.send_message(context, sender, ReplicaMessage::Missing { is_hosted: true });
-                } else if entries.is_empty() || (!lacks_memory && context.admit_entries(self.timeline, byte_count)) {
+                } else if entries.is_empty() || (!lacks_memory && context.admit_entries(&append)) {
                     if !self.try_accept_append(context, sender, &message) {
                         self.step_message(context, sender, message);
                     }

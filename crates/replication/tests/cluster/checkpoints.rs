@@ -1,6 +1,6 @@
 //! The limit on what a restart replays.
 
-use vatline_model::{Key, Row, Timelines, Timestamp, Urgency};
+use vatline_model::{Key, MemoryBudget, Row, Timelines, Timestamp, Urgency};
 
 use crate::*;
 
@@ -148,6 +148,61 @@ fn restarts_of_a_follower_admit_a_bounded_log_while_its_checkpoints_stall() {
     cluster.get_machine(NODE_3).is_checkpoint_stalled = false;
     cluster.run_for(ms(20_000));
     assert!(try_commit_row(&mut cluster, VAT, 50_000));
+}
+
+/// Crashes all nodes while only the leader has a large entry, and starts them with a quarter of the limits on the log.
+fn restart_with_overrun_logs(memory: MemoryBudget) -> Cluster {
+    let nodes = [NODE_1, NODE_2, NODE_3];
+    let mut cluster = fill_log_across_restarts(&nodes);
+    let leader = cluster.find_leader(VAT).expect("the timeline has a leader");
+    cluster.cut_node(leader);
+    assert!(!try_commit_row(&mut cluster, VAT, 100_000));
+    request_row_deletion(&mut cluster, leader);
+    cluster.run_for(ms(20));
+    nodes.into_iter().for_each(|node| cluster.crash_node(node));
+    cluster.config.checkpoint_bytes /= 4;
+    cluster.config.max_uncheckpointed_bytes /= 4;
+    cluster.config.memory = memory;
+    cluster.heal_faults();
+    cluster
+}
+
+/// Deletes the row of [`try_commit_row`] in `VAT`, and returns the index of the entry.
+fn request_row_deletion(cluster: &mut Cluster, leader: NodeId) -> u64 {
+    let replicator = cluster.get_replicator(leader);
+    replicator.write_row(VAT, Key::from(&[9][..]), Row::default());
+    replicator.request_commit(VAT, Timestamp(0), Urgency::Immediate).0
+}
+
+/// Waits for a leader of `VAT`, and then for the commit of a small entry.
+fn wait_for_small_commit(cluster: &mut Cluster) {
+    cluster.run_until(ms(10_000), |cluster| cluster.find_leader(VAT).is_some());
+    let leader = cluster.find_leader(VAT).unwrap();
+    let index = request_row_deletion(cluster, leader);
+    cluster.run_until(ms(1_000), |cluster| cluster.describe_replica(leader, VAT).applied_index >= index);
+}
+
+#[test]
+fn timeline_serves_while_the_logs_of_all_nodes_are_overrun() {
+    let mut cluster = restart_with_overrun_logs(MemoryBudget::default());
+    wait_for_small_commit(&mut cluster);
+    // A rolling restart leaves each replica behind, and then requires it for the majority.
+    for node in [NODE_1, NODE_2, NODE_3] {
+        cluster.kill_node(node);
+        cluster.run_for(ms(2_000));
+        wait_for_small_commit(&mut cluster);
+        cluster.start_node(node);
+        cluster.run_for(ms(2_000));
+        let byte_count = cluster.get_replicator(node).get_report().uncheckpointed_bytes as usize;
+        assert!(byte_count > 3 * cluster.config.max_uncheckpointed_bytes, "byte_count={byte_count}");
+    }
+}
+
+#[test]
+fn required_followers_with_overrun_logs_drop_entries_while_memory_is_exhausted() {
+    let mut cluster = restart_with_overrun_logs(MemoryBudget::new(1 << 30, || 1 << 30));
+    cluster.run_for(ms(10_000));
+    assert_eq!(cluster.find_leader(VAT), None);
 }
 
 #[test]
