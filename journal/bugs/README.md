@@ -36,6 +36,7 @@
 - [A damaged copy of a run failed a recovery, and the time that the error named failed too](backup/damaged-block-fails-recovery.md)
 - [The time that the plan named for a damaged block could fail](backup/damaged-directory-block-names-late-time.md)
 - [A recovery took the uploads of empty disks for proof that a vat had not started](backup/empty-disks-prove-vat-unstarted.md)
+- [With a full spool, restarts with more shards made running vats unavailable](backup/full-spool-after-shard-change.md)
 - [With a full spool and a small memory budget, calls and outcome requests got no answer](backup/full-spool-leaves-calls-unanswered.md)
 - [A spare that was idle during a backup stopped every recovery at that backup](backup/idle-spare-stops-recovery.md)
 - [Headers from before a restart made a recovery fail with a false cause](backup/inherited-headers-cause-false-errors.md)
@@ -229,6 +230,7 @@
 - [A deploy was refused for a concurrent deploy that did not exist](deploys/isolated-node-reports-false-conflict.md)
 - [A deploy renamed the base class of a running job, which skipped the remaining objects](deploys/job-loses-its-subclasses.md)
 - [A later initializer preceded an older step](deploys/late-initializer-precedes-old-step.md)
+- [A deploy of a long expression ended a majority of the nodes](deploys/long-expression-crashes-nodes.md)
 - [A new method or accessor hid an undeclared stored field](deploys/member-hides-undeclared-field.md)
 - [An edit in the body of a method was refused as a change of a field's type](deploys/method-edit-changes-field-type.md)
 - [`migrate` read a method in place of an undefined field](deploys/method-hides-undefined-field.md)
@@ -285,6 +287,7 @@
 - [The second deploy after an upgrade exchanged the arguments of a job of 0.4.0](deploys/second-deploy-misreads-earlier-job.md)
 - [A second enum made a correct migration abort](deploys/second-enum-aborts-migration.md)
 - [A second enum in a union or an intersection made a correct migration abort](deploys/second-enum-in-union-aborts-migration.md)
+- [A new step was refused because it shared a statement with a deleted one](deploys/shared-statement-refuses-new-step.md)
 - [Earlier method signatures filled the bundle, and blocked all further deploys](deploys/signature-history-exceeds-bundle-limit.md)
 - [Two deploys that the model of deploy histories found](deploys/sleeping-objects-skip-comparison.md)
 - [Stale values still reached the newer code after a rollback](deploys/stale-field-after-rollback.md)
@@ -722,6 +725,7 @@
 - [Results never expired](transactions/results-never-expire.md)
 - [A small scan failed for rows that it had not asked for](transactions/scan-limits.md)
 - [Two fixes made transactions with large scans hang](transactions/scan-validation.md)
+- [A transaction whose parts take over 20 s to arrive never commits](transactions/slow-upload-never-commits.md)
 - [A long call, a long query, sending calls and a query's upgrades starved](transactions/starvation.md)
 - [The bounds of an undone counter made a call conflict for ever](transactions/undone-counter-bounds-hang-call.md)
 - [Calls failed for good on rows that no committed state had](transactions/unvalidated-failures.md)
