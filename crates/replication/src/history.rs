@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use vatline_model::{
-    Timestamp, TurnRecord, TurnView,
+    Key, Row, Timestamp, TurnRecord, TurnView,
     admin::{
         record::{ReplicaProgress, TurnId},
         replication::ChainPosition,
@@ -58,6 +58,18 @@ impl<'a> HistoryEntry<'a> {
     }
 }
 
+/// The content of an entry of [`HistoryRun::from_entries`].
+#[doc(hidden)]
+#[derive(Clone)]
+pub struct TestEntry {
+    pub term: u64,
+    pub clock: Timestamp,
+    /// See [`HistoryEntry::get_time`].
+    pub time: Option<Timestamp>,
+    pub turn: Option<TurnRecord>,
+    pub write: Option<(Key, Row)>,
+}
+
 /// A part of what one replica has in memory.
 #[derive(Clone, Debug)]
 pub struct RecentHistory {
@@ -84,28 +96,33 @@ impl HistoryRun {
         epoch: Option<u64>,
         turns: impl Iterator<Item = TurnRecord>,
     ) -> Self {
-        Self::from_timed_turns(start, clock, epoch, turns.map(|turn| (turn, None)))
+        let build_entry =
+            |turn: TurnRecord| TestEntry { term: 1, clock: turn.timestamp, time: None, turn: Some(turn), write: None };
+        Self::from_entries(start, clock, epoch, turns.map(build_entry))
     }
 
-    /// Like [`Self::from_turns`], with the [time](HistoryEntry::get_time) of each entry.
+    /// Like [`Self::from_turns`], with any content.
     #[doc(hidden)]
-    pub fn from_timed_turns(
+    pub fn from_entries(
         start: ChainPosition,
         clock: Timestamp,
         epoch: Option<u64>,
-        turns: impl Iterator<Item = (TurnRecord, Option<Timestamp>)>,
+        entries: impl Iterator<Item = TestEntry>,
     ) -> Self {
         let membership =
             Membership { version: 0, term: 0, members: Default::default(), target: Default::default(), generation: 0 };
         let ChainPosition { entry_index: index, turn_count, digest } = start;
         let mut run =
             EntryRun::new(AppliedState { index, turn_count, digest, clock, ..AppliedState::new(membership.into()) });
-        for (turn, time) in turns {
+        for entry in entries {
             let (mut batch, mut data) = (WriteBatch::default(), Vec::new());
-            (batch.clock, batch.time) = (turn.timestamp, time);
-            batch.push_turn(&turn, epoch);
+            (batch.clock, batch.time) = (entry.clock, entry.time);
+            entry.turn.inspect(|turn| batch.push_turn(turn, epoch));
+            if let Some((key, row)) = entry.write {
+                batch.push_write(key, row, None);
+            }
             batch.encode_and_clear(&mut data);
-            run.put_entry(run.last_index() + 1, 1, &data);
+            run.put_entry(run.last_index() + 1, entry.term, &data);
         }
         Self(run.into())
     }

@@ -46,7 +46,7 @@ mod turn_epochs;
 pub use checkpoint_job::{CheckpointJob, fold_entries};
 pub use config::Config;
 pub use export::ExportJob;
-pub use history::{HistoryEntry, HistoryRun, RecentHistory, TurnBatch, compute_turn_digest};
+pub use history::{HistoryEntry, HistoryRun, RecentHistory, TestEntry, TurnBatch, compute_turn_digest};
 pub use membership::{GroupMember, Incarnation, Membership, ReplicaId};
 pub use message::Message;
 pub use read_job::{ReadJob, ReadResult};

@@ -22,7 +22,7 @@ The printed time of `latest` is the earliest at which any node can have passed t
 **Rejected.** Turn times alone let a call that waits for a lock move the cut by its whole wait. A capture at each jump misses the jumps of a node that fails before its upload, and does not help the archives of 0.4.0.
 Waiting out the fence ceiling at a restart would remove one kind of jump, and delay each quick restart.
 
-**Limit.** An entry without a turn, such as a deploy's, that follows a jump of less than `upload_interval` and precedes TIME by less than that jump, is in the cut only if a call follows it. The same holds for
-a call on several vats whose turns were all applied after the uploads that passed TIME. Only a commit time in each entry would decide those.
+**Limit.** An entry without a turn, such as a deploy's, that follows a jump of less than `upload_interval` and precedes TIME by less than that jump, is in the cut only if a call follows it.
+The same held for a call on several vats whose turns were logged late, until [a later fix](until-omits-call-after-outage.md).
 
 **Tests.** The seeded `an_intact_archive_has_the_transfers_of_every_time_despite_clock_jumps` failed before. `a_waiting_call_does_not_move_the_cut_of_steady_clocks` and `detects_defective_recovery` bound the other side.

@@ -361,8 +361,8 @@ impl<'a> Planner<'a> {
         Ok(runs.into_iter().try_for_each(|(block, run)| {
             if let Some(time) = self.find_split_time(block, interval) {
                 let leader_term = self.progress.timelines[&block.timeline].find_leader_term(id.node);
-                let add_former_entry = |term, clock| self.former_leaders.add_entry(block.timeline, term, clock);
-                let required_clock = interval.find_required_clock(&run, leader_term, time, add_former_entry);
+                let add_undated_entry = |term, entry| self.former_leaders.add_entry(block.timeline, term, entry);
+                let required_clock = interval.find_required_clock(&run, leader_term, time, add_undated_entry);
                 self.target_clock = self.target_clock.max(Some(required_clock));
             }
             if block.timeline == TimelineId::DIRECTORY { self.add_directory_run(&run) } else { Ok(()) }
@@ -377,9 +377,8 @@ impl<'a> Planner<'a> {
     }
 
     /// Returns the target's time if only the entries of `block` tell which of them precede it.
-    fn find_split_time(&self, block: &BlockRecord, Interval { start, end }: Interval) -> Option<Timestamp> {
-        let may_have_earlier_entries = |time| start.time <= time || start == end || block.span.earliest <= time;
-        self.find_uncovered_time(block.timeline).filter(|&time| time < end.time && may_have_earlier_entries(time))
+    fn find_split_time(&self, block: &BlockRecord, interval: Interval) -> Option<Timestamp> {
+        self.find_uncovered_time(block.timeline).filter(|&time| time < interval.end.time)
     }
 
     fn add_directory_run(&mut self, run: &HistoryRun) -> Result<()> {

@@ -6,13 +6,17 @@
 
 use std::collections::BTreeMap;
 
-use vatline_model::{NodeId, Timestamp};
-use vatline_replication::{CaptureHeader, HistoryRun};
+use vatline_model::{KeySpace, NodeId, Row, Timestamp};
+use vatline_replication::{CaptureHeader, HistoryEntry, HistoryRun, fold_entries};
+use vatline_transaction::find_latest_prepared_time;
 
-use super::{former_leaders::EntryClock, progress::Point};
+use super::{
+    former_leaders::{EntryClock, UndatedEntry},
+    progress::Point,
+};
 
 pub fn get_offset(header: &CaptureHeader) -> i64 {
-    header.clock.0.wrapping_sub(header.time.0) as i64
+    compute_offset(header.clock, header.time)
 }
 
 pub fn add_offset(time: Timestamp, offset: i64) -> Timestamp {
@@ -22,6 +26,21 @@ pub fn add_offset(time: Timestamp, offset: i64) -> Timestamp {
 /// Returns the wall time of `clock`, by the offset of `header` alone.
 pub fn convert_to_time(header: &CaptureHeader, clock: Timestamp) -> Timestamp {
     add_offset(clock, -get_offset(header))
+}
+
+/// Returns the offset of `clock` if it was read at `time`. An earlier `time` than the true one gives an upper bound.
+pub fn compute_offset(clock: Timestamp, time: Timestamp) -> i64 {
+    clock.0.wrapping_sub(time.0) as i64
+}
+
+/// Returns the latest arrival of the calls that `entry` prepares.
+fn find_prepared_time(entry: HistoryEntry) -> Option<Timestamp> {
+    let updates = fold_entries([entry], 0).into_iter().filter(|(key, _)| key.is_in(KeySpace::Prepared));
+    // A record is one column of its row, so a patch has all or none of it.
+    let rows = updates.filter_map(|(key, update)| Some((key, update.into_row(|| anyhow::Ok(Row::default())).ok()?)));
+    let mut rows = Vec::from_iter(rows.filter(|(_, row)| row.get_value().is_some()));
+    rows.sort_unstable_by(|left, right| left.0.cmp(&right.0));
+    find_latest_prepared_time(&rows, entry.clock?)
 }
 
 /// The headers of two consecutive objects of one node. Its first object has `start == end`.
@@ -53,43 +72,61 @@ impl Interval {
     ///
     /// The time of a turn is that of its arrival. So a later one excludes its entry, and an earlier one only shows that the call
     /// was in progress: the offsets limit how far that moves the cut. The headers of the uploader may lack the jump of another leader,
-    /// so the result omits such calls of other terms, and `add_former_entry` receives their terms and clocks.
+    /// so the result omits such calls of other terms. `add_undated_entry` receives their terms and entries, and also the prepares and
+    /// the entries without a turn that nothing in `run` excludes.
     pub fn find_required_clock(
         &self,
         run: &HistoryRun,
         leader_term: Option<u64>,
         time: Timestamp,
-        mut add_former_entry: impl FnMut(u64, EntryClock),
+        mut add_undated_entry: impl FnMut(u64, UndatedEntry),
     ) -> Timestamp {
         let min_offset = self.get_offset_range().0;
         let (earliest_clock, latest_clock) = (add_offset(time, min_offset), self.find_max_clock(time));
         // The clock exceeds this only after a jump.
         let steady_clock = add_offset(self.end.time, min_offset);
-        let entries = Vec::from_iter(run.entries());
-        let (mut required_clock, mut term, mut leader_clock) = (Timestamp(0), None, Timestamp(u64::MAX));
-        for entry in entries.iter().rev() {
-            let Some(clock) = entry.clock else { continue };
-            // It bounds the clock that the entry's leader had at `time`.
-            if term.replace(entry.term) != Some(entry.term) {
-                leader_clock = if leader_term == Some(entry.term) { latest_clock } else { Timestamp(u64::MAX) };
-            }
+        let may_enclose_time = self.start.time <= time || self.start == self.end;
+        let entries = Vec::from_iter(run.entries().map(|entry| {
             let turn_time = entry.turns().map(|turn| turn.get_time()).max();
-            if let Some(turn_time) = turn_time {
-                leader_clock = leader_clock.min(add_offset(time, clock.0.wrapping_sub(turn_time.0) as i64));
+            (entry, turn_time, find_prepared_time(entry))
+        }));
+        // This entry, and thus each that follows it, was committed after `time`.
+        let first_later_index = entries
+            .iter()
+            .position(|&(entry, turn_time, prepared_time)| {
+                turn_time.max(prepared_time).max(entry.get_time()) > Some(time)
+            })
+            .unwrap_or(entries.len());
+        let (mut required_clock, mut term) = (Timestamp(0), None);
+        // Both bound the clock that the entry's leader had at `time`. The second is too exact to stand in for other leaders.
+        let (mut leader_clock, mut commit_clock) = (Timestamp(u64::MAX), Timestamp(u64::MAX));
+        for (index, &(entry, turn_time, prepared_time)) in entries.iter().enumerate().rev() {
+            let Some(clock) = entry.clock else { continue };
+            let is_own_term = leader_term == Some(entry.term);
+            if term.replace(entry.term) != Some(entry.term) {
+                leader_clock = if is_own_term { latest_clock } else { Timestamp(u64::MAX) };
+                commit_clock = if is_own_term { add_offset(time, get_offset(&self.end)) } else { Timestamp(u64::MAX) };
+            }
+            let find_clock_at_time = |earlier_time: Option<Timestamp>| {
+                earlier_time.map_or(Timestamp(u64::MAX), |earlier| add_offset(time, compute_offset(clock, earlier)))
+            };
+            let arrival_time = turn_time.max(prepared_time);
+            leader_clock = leader_clock.min(find_clock_at_time(arrival_time));
+            commit_clock = commit_clock.min(leader_clock).min(find_clock_at_time(entry.get_time()));
+            if index < first_later_index && clock <= commit_clock && (prepared_time.is_some() || turn_time.is_none()) {
+                add_undated_entry(entry.term, UndatedEntry::Undecided { clock, arrival_time });
             }
             let is_before_time = clock <= earliest_clock || (steady_clock < clock && clock <= latest_clock);
             required_clock = required_clock.max(match turn_time {
-                Some(turn_time) if turn_time <= time && leader_term != term => {
-                    let clock_at_time = entry.get_time().map_or(clock, |entry_time| {
-                        Timestamp(clock.0.saturating_sub(entry_time.0.saturating_sub(time.0)))
-                    });
+                Some(turn_time) if turn_time <= time && !is_own_term => {
+                    let clock_at_time = clock.min(find_clock_at_time(entry.get_time()));
                     let entry_clock =
                         EntryClock { clock: clock.min(leader_clock), without_headers: clock_at_time.min(leader_clock) };
-                    add_former_entry(entry.term, entry_clock);
+                    add_undated_entry(entry.term, UndatedEntry::FormerTurn(entry_clock));
                     continue;
                 }
                 Some(turn_time) if turn_time <= time => clock.min(leader_clock),
-                None if is_before_time => clock,
+                None if is_before_time && (is_own_term || may_enclose_time) => clock,
                 _ => continue,
             });
         }

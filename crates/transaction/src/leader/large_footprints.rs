@@ -339,6 +339,7 @@ impl Leader {
             return applications.push_front(application);
         }
         recorder.finish_footprint(host.timelines);
+        host.timelines.set_entry_time(self.timeline, host.now);
         host.timelines.set_entry_held(self.timeline, !applications.is_empty());
         let grant = self.locks.remove(Owner::Prepared(attempt)).expect("a validated attempt holds locks");
         self.finish_release(services, host, attempt, grant, Some(origin.committed_at));

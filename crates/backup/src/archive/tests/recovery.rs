@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, fs, ops::Range, path::PathBuf};
 
 use vatline_model::{admin::rollback::HistoryId, encode_turn_time};
-use vatline_replication::{ReplicaReport, ReplicaRole};
+use vatline_replication::{ReplicaReport, ReplicaRole, TestEntry};
 
 use super::*;
 use crate::{
@@ -14,6 +14,7 @@ use crate::{
 
 mod clock_steps;
 mod histories;
+mod outages;
 
 const ORIGIN_MS: u64 = 1_800_000_000_000;
 const HOUR_MS: u64 = 3_600_000;
@@ -42,8 +43,7 @@ impl Random {
 #[derive(Clone, Default)]
 struct Vat {
     captured: ChainPosition,
-    /// Each with the time of its entry.
-    turns: Vec<(TurnRecord, Option<Timestamp>)>,
+    entries: Vec<TestEntry>,
 }
 
 struct Model {
@@ -55,6 +55,8 @@ struct Model {
     clock_error_ms: i64,
     /// Those of cluster version 1 have none.
     has_entry_times: bool,
+    /// That of all timelines.
+    term: u64,
     history: HistoryId,
     vats: [Vat; 3],
     /// The next object of each running node.
@@ -74,6 +76,7 @@ impl Model {
             offset_ms: 0,
             clock_error_ms: 0,
             has_entry_times: false,
+            term: 1,
             history: HistoryId::default(),
             vats: Default::default(),
             next_ids: BTreeMap::new(),
@@ -113,8 +116,8 @@ impl Model {
     }
 
     fn build_run(&self, timeline: usize) -> HistoryRun {
-        let Vat { captured, turns } = &self.vats[timeline];
-        HistoryRun::from_timed_turns(*captured, Timestamp(0), None, turns.iter().cloned())
+        let Vat { captured, entries } = &self.vats[timeline];
+        HistoryRun::from_entries(*captured, Timestamp(0), None, entries.iter().cloned())
     }
 
     fn get_position(&self, timeline: usize) -> ChainPosition {
@@ -141,17 +144,25 @@ impl Model {
     }
 
     /// The call has arrived `delay_ms` earlier.
-    fn commit_transfer(&mut self, delay_ms: u64) {
-        let turn = TurnRecord {
+    fn build_turn(&self, delay_ms: u64) -> TurnRecord {
+        TurnRecord {
             timestamp: self.get_clock(),
             root: TimelineId(1),
             object: ObjectId([0; 12]),
             method: Key::from(&b"transfer"[..]),
             error: None,
             details: encode_turn_time(self.get_wall_time_ms() - delay_ms)[..].into(),
-        };
+        }
+    }
+
+    fn log_turn(&mut self, turn: TurnRecord) {
         let time = self.has_entry_times.then(|| Timestamp(self.get_wall_time_ms() * 1_000_000));
-        self.vats[1..].iter_mut().for_each(|vat| vat.turns.push((turn.clone(), time)));
+        let entry = TestEntry { term: self.term, clock: self.get_clock(), time, turn: Some(turn), write: None };
+        self.vats[1..].iter_mut().for_each(|vat| vat.entries.push(entry.clone()));
+    }
+
+    fn commit_transfer(&mut self, delay_ms: u64) {
+        self.log_turn(self.build_turn(delay_ms));
         self.transfer_times_ms.push(self.time_ms);
     }
 
@@ -172,10 +183,12 @@ impl Model {
                 true => ReplicaRole::Leader { entry_index: end.entry_index, pending_clock: None },
                 false => ReplicaRole::Follower,
             };
-            index.reports.push((id, Some(ReplicaReport { term: 1, role, voters: (1..=3).map(NodeId).collect() })));
-            if leader == node && !self.vats[timeline].turns.is_empty() {
+            index
+                .reports
+                .push((id, Some(ReplicaReport { term: self.term, role, voters: (1..=3).map(NodeId).collect() })));
+            if leader == node && !self.vats[timeline].entries.is_empty() {
                 index.blocks.push(BlockRecord::encode_run(&mut blocks, id, &run, self.history));
-                self.vats[timeline] = Vat { captured: end, turns: Vec::new() };
+                self.vats[timeline] = Vat { captured: end, entries: Vec::new() };
             }
         }
         amend(&mut index);
@@ -390,8 +403,8 @@ fn the_time_that_a_damaged_block_of_the_directory_names_is_restorable() {
     // The uploads of vat 2 lag, so the restorable point still rises after the damaged object.
     let next_id = model.next_ids.remove(&2).unwrap();
     model.run_for(1599);
-    let turn = model.vats[1].turns.last().unwrap().clone();
-    model.vats[0].turns.push(turn);
+    let turn = model.vats[1].entries.last().unwrap().clone();
+    model.vats[0].entries.push(turn);
     model.next_ids.insert(2, next_id);
     model.run_for(3000);
     let path = model.directory.path().join(CLUSTER_ID).join("log/1/0/0/5");
@@ -458,9 +471,9 @@ fn an_entry_without_a_clock_refutes_no_proof() {
     let mut model = Model::start_with_backup();
     model.run_for(4000);
     let expected = model.recover(RecoveryTarget::Latest).unwrap();
-    let (turn, time) = model.vats[1].turns[0].clone();
+    let entry = model.vats[1].entries[0].clone();
     // The entry directly follows the directory's proof, and no later report proves it.
-    model.vats[0].turns.push((TurnRecord { timestamp: Timestamp(0), ..turn }, time));
+    model.vats[0].entries.push(TestEntry { clock: Timestamp(0), ..entry });
     model.upload_object(1, |index| index.reports[0].1.as_mut().unwrap().role = ReplicaRole::Follower);
     assert!(model.recover(RecoveryTarget::Latest).unwrap() >= expected);
 }
