@@ -10,6 +10,7 @@ use vatline_simulator::{
     Simulation,
     checker::Violation,
     clients::Route,
+    cluster::{Processor, ProcessorCosts},
     get_deploy_request,
     workload::{Field, METHOD, Program, Step, decode_failure, encode_payload, get_target},
 };
@@ -334,4 +335,55 @@ fn started_calls_are_not_refused_for_the_queue_of_their_slow_upgrades() -> TestR
     tasks.into_iter().try_for_each(|task| expect_commit_within(&mut simulation, task, 6 * TIMEOUT))?;
     assert_eq!(sum_reports(&simulation, None, |report| report.overloaded_total), 0);
     Ok(())
+}
+
+/// Commits a streamed call that requires 100 upgrades in the vat of its sequencer, whose batches may have `max_member_count` each.
+fn verify_batches_of_upgrades(
+    mut simulation: Simulation,
+    execution_time: Duration,
+    max_member_count: u64,
+) -> TestResult {
+    const OBJECT_COUNT: u8 = 100;
+    let mut upgrades = Vec::new();
+    for index in 1..=OBJECT_COUNT {
+        let access = create_outdated_object(&mut simulation, get_field(A, index), vec![append(A, 100 + index)])?;
+        let Step::IfUnequal { steps, .. } = access else { unreachable!() };
+        let Step::RequireUpgrades(programs) = &steps[0] else { unreachable!() };
+        upgrades.extend(programs.clone());
+    }
+    let fields = [1, 2].map(|index| Field { index, ..get_field(A, OBJECT_COUNT) });
+    let access = Step::IfUnequal { fields, steps: vec![Step::RequireUpgrades(upgrades)] };
+    count_executions(&mut simulation, &[append(A, 0)], 60)?;
+    let mut processor = Processor::new(1, simulation.time());
+    processor.costs = ProcessorCosts { execution_time, ..ProcessorCosts::for_large_machine(1) };
+    let sequencer = simulation.clients.get_leader_hint(A).unwrap();
+    simulation.cluster.get_machine(sequencer).processor = Some(processor);
+
+    let count_members = |simulation: &Simulation| sum_reports(simulation, None, |report| report.batch_members_total);
+    let count_batches = |simulation: &Simulation| sum_reports(simulation, None, |report| report.batches_total);
+    let (previous_member_count, previous_batch_count) = (count_members(&simulation), count_batches(&simulation));
+    // The branches of the first call keep its batch pending, and only pending batches are counted.
+    let tasks = [append(B, 0), access].map(|step| simulation.submit_call(B, vec![append(A, 0), step]).1);
+    tasks.into_iter().try_for_each(|task| expect_commit(&mut simulation, task))?;
+    let member_count = count_members(&simulation) - previous_member_count;
+    let batch_count = count_batches(&simulation) - previous_batch_count;
+    assert!(
+        (3..=batch_count * max_member_count).contains(&member_count),
+        "member_count={member_count}, batch_count={batch_count}"
+    );
+    for index in 1..=OBJECT_COUNT {
+        assert_eq!(get_length(&mut simulation, A, 100 + index)?, 1, "index={index}");
+    }
+    Ok(())
+}
+
+#[test]
+fn upgrades_of_a_streamed_call_stay_within_the_length_of_a_batch() -> TestResult {
+    let simulation = start_cluster_with(|settings| settings.transaction.max_batch_length = 8)?;
+    verify_batches_of_upgrades(simulation, Duration::ZERO, 8)
+}
+
+#[test]
+fn upgrades_of_a_streamed_call_stay_within_the_time_of_a_batch() -> TestResult {
+    verify_batches_of_upgrades(start_cluster()?, Duration::from_millis(1), 6)
 }

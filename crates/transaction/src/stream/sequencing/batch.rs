@@ -1,11 +1,11 @@
 //! The execution of the submissions that form one batch. Nothing else happens in the timeline meanwhile.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, time::Duration};
 
 use bytes::Bytes;
 use rustc_hash::FxHashMap;
 use vatline_commit::stream::{Executed, ExecutedBranch, Slot, StreamId};
-use vatline_model::{ConsoleLine, Execution, KeySpace, TimelineId, Timestamp};
+use vatline_model::{ConsoleLine, Execution, KeySpace, Lane, TimelineId, Timestamp};
 
 use super::{
     source::{PredictedRows, SubmissionSource},
@@ -21,6 +21,11 @@ use crate::{
     wire::{Position, Refusal, Reply},
 };
 
+/// A batch takes no further submission after this long, so that the node's other work is not delayed.
+const MAX_BATCH_TIME: Duration = Duration::from_micros(500);
+/// It starts no upgrade after this long. The margin is that of one inline execution, so that a call's few upgrades fit.
+const MAX_UPGRADING_BATCH_TIME: Duration = MAX_BATCH_TIME.saturating_add(Lane::INLINE_CPU_BUDGET);
+const MAX_BATCH_BYTES: usize = 1 << 20;
 /// An execution on upgraded objects can reach further outdated ones. After this many rounds, the root upgrades those.
 const MAX_UPGRADE_ROUND_COUNT: usize = 4;
 
@@ -42,7 +47,9 @@ impl RemoteWrites {
 pub(super) struct FormingBatch {
     pub timestamp: Timestamp,
     pub executed: Vec<Executed>,
-    pub byte_count: usize,
+    byte_count: usize,
+    /// The engine's busy time at the start of the batch.
+    initial_busy_time: Duration,
     pub console_lines: Vec<ConsoleLine>,
     predicted: PredictedRows,
     /// The footprint in the sequencer's timeline, apart from its rows.
@@ -50,9 +57,20 @@ pub(super) struct FormingBatch {
 }
 
 impl FormingBatch {
-    pub fn new(stream: StreamId, timestamp: Timestamp) -> Self {
+    pub fn new(stream: StreamId, timestamp: Timestamp, initial_busy_time: Duration) -> Self {
         let (predicted, footprint) = (PredictedRows::new(stream), Footprint::default());
-        Self { timestamp, executed: Vec::new(), byte_count: 0, console_lines: Vec::new(), predicted, footprint }
+        let (executed, console_lines) = (Vec::new(), Vec::new());
+        Self { timestamp, executed, byte_count: 0, initial_busy_time, console_lines, predicted, footprint }
+    }
+
+    pub fn can_add_submission(&self, services: &Services, host: &Host) -> bool {
+        self.is_within_limits(services, host, MAX_BATCH_TIME)
+    }
+
+    fn is_within_limits(&self, services: &Services, host: &Host, max_time: Duration) -> bool {
+        self.executed.len() < services.settings.max_batch_length
+            && self.byte_count < MAX_BATCH_BYTES
+            && (services.settings.is_time_virtual || host.engine.get_busy_time() < self.initial_busy_time + max_time)
     }
 
     pub fn into_parts(self) -> (Vec<Executed>, Footprint) {
@@ -61,7 +79,8 @@ impl FormingBatch {
 
     /// Adds `submission` to the batch, after the upgrades that it requires. After an error the batch has gained only upgrades.
     ///
-    /// An upgrade that fails or needs another timeline is left to the root, which finds it on the rows of [`Refusal::Uncovered`].
+    /// An upgrade that fails, needs another timeline or exceeds the limits of the batch is left to the root, which finds it on
+    /// the rows of [`Refusal::Uncovered`].
     pub fn execute(
         &mut self,
         leader: &mut Leader,
@@ -75,6 +94,9 @@ impl FormingBatch {
             let (mut upgrades, previous_count) = (Vec::new(), upgrade_ids.committed_count);
             let result = self.execute_member(leader, services, host, remote, submission, Some(&mut upgrades));
             for arguments in upgrades.into_iter().filter(|_| round_count < MAX_UPGRADE_ROUND_COUNT) {
+                if !self.is_within_limits(services, host, MAX_UPGRADING_BATCH_TIME) {
+                    break;
+                }
                 let upgrade = upgrade_ids.create_submission(services, host.now, leader.timeline, submission, arguments);
                 let Some(upgrade) = upgrade else { continue };
                 match self.execute_member(leader, services, host, remote, &upgrade, None) {

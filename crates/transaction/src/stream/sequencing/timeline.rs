@@ -29,9 +29,6 @@ use crate::{
 
 /// Follows the id in the key of a pending batch's footprint, in [`KeySpace::Prepared`].
 pub(crate) const PENDING_BATCH_TAG: u8 = 2;
-/// A batch executes for at most this long, so that the node's other work is not delayed.
-const MAX_BATCH_TIME: Duration = Duration::from_micros(500);
-const MAX_BATCH_BYTES: usize = 1 << 20;
 /// A stream with more is replaced, because its closure must fit in a row.
 const MAX_RETAINED_BYTES: usize = 6 << 20;
 /// An execution costs about as much CPU time as this many row writes, and a whole batch writes a hot row once.
@@ -185,13 +182,11 @@ impl SequencingTimeline {
 
     pub fn run_batch(&mut self, leader: &mut Leader, services: &mut Services, host: &mut Host) {
         let Some(stream) = self.sequencer.get_open_stream().cloned() else { return };
-        let mut batch = FormingBatch::new(stream.id, services.clock.tick(host.now));
+        let mut batch = FormingBatch::new(stream.id, services.clock.tick(host.now), host.engine.get_busy_time());
         leader.contention.conflict_pause = services.timeouts().conflict_pause;
-        let (time_limit, mut effects) = (host.engine.get_busy_time() + MAX_BATCH_TIME, Vec::new());
+        let mut effects = Vec::new();
 
-        while batch.executed.len() < services.settings.max_batch_length
-            && batch.byte_count < MAX_BATCH_BYTES
-            && (services.settings.is_time_virtual || host.engine.get_busy_time() < time_limit)
+        while batch.can_add_submission(services, host)
             && let Some((_, submission)) = self.queue.pop_front()
         {
             let attempt = submission.attempt;
