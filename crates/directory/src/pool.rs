@@ -26,11 +26,11 @@ const DEMAND_WINDOW: Duration = Duration::from_millis(200);
 const MISS_WINDOW: Duration = Duration::from_millis(40);
 /// A shortage ends after this long without a miss. It covers the execution of a call between two of its creations.
 const SHORTAGE_TIMEOUT: Duration = Duration::from_secs(1);
-/// The first and the last delay before a question to a new spare's replicas. It doubles in between.
+/// The first and the longest delay before a question to a new spare's replicas. It doubles in between.
 const MIN_CHECK_DELAY: Duration = Duration::from_millis(10);
-const MAX_CHECK_DELAY: Duration = Duration::from_secs(4);
+const MAX_CHECK_DELAY: Duration = Duration::from_millis(640);
 /// This long after its grant, a pool has given up a spare that has not started.
-pub const CONFIRMATION_TIMEOUT: Duration = MAX_CHECK_DELAY.saturating_mul(2);
+pub const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(8);
 /// Up to this delay, a spare is expected to start, and no other is requested in its place.
 const NORMAL_CHECK_DELAY: Duration = Duration::from_millis(320);
 /// Below this delay, only the preferred leader is asked.
@@ -42,6 +42,8 @@ const REFUSAL_LIFETIME: Duration = Duration::from_secs(1);
 struct Check {
     time: Duration,
     delay: Duration,
+    /// When the pool gives the spare up.
+    deadline: Duration,
 }
 
 /// A period in which transactions keep finding the pool empty.
@@ -86,6 +88,8 @@ pub struct Pool {
     /// Whether a spare was asked for since the last tick.
     is_in_demand: bool,
     call: Option<ExchangeId>,
+    /// The start of the latest call, which precedes its grant.
+    called_at: Duration,
     /// The limit that the latest grant has met, with the time of its expiry.
     refusal: Option<(Failure, Duration)>,
 }
@@ -102,6 +106,7 @@ impl Pool {
             shortage: Shortage::default(),
             is_in_demand: false,
             call: None,
+            called_at: Duration::ZERO,
             refusal: None,
         }
     }
@@ -133,7 +138,12 @@ impl Pool {
 
     /// The spare is confirmed again, because the transaction may have failed for the reason that it is down.
     pub fn add_spare(&mut self, context: &mut Context, timeline: TimelineId) {
-        self.unconfirmed.insert(timeline, Check { time: context.now + MIN_CHECK_DELAY, delay: MIN_CHECK_DELAY });
+        self.start_check(context, timeline, context.now + CONFIRMATION_TIMEOUT);
+    }
+
+    fn start_check(&mut self, context: &mut Context, timeline: TimelineId, deadline: Duration) {
+        let check = Check { time: context.now + MIN_CHECK_DELAY, delay: MIN_CHECK_DELAY, deadline };
+        self.unconfirmed.insert(timeline, check);
         context.wake_after(MIN_CHECK_DELAY);
     }
 
@@ -141,7 +151,9 @@ impl Pool {
         for timeline in claimed {
             self.unconfirmed.remove(timeline);
         }
-        let confirmed = unclaimed.iter().filter(|timeline| self.unconfirmed.remove(timeline).is_some());
+        let confirmed = unclaimed
+            .iter()
+            .filter(|timeline| self.unconfirmed.remove(timeline).is_some_and(|check| context.now < check.deadline));
         self.spares.extend(confirmed.map(|&timeline| (timeline, context.now + context.settings.spare_lifetime)));
     }
 
@@ -155,8 +167,12 @@ impl Pool {
             let limit = result.as_ref().err().filter(|failure| failure.code == ErrorCode::LimitExceeded);
             self.refusal = limit.map(|failure| (failure.clone(), context.now + REFUSAL_LIFETIME));
             let expired = std::mem::take(&mut self.expired);
-            let timelines = if let Ok(Reply::Spares(granted)) = result { granted } else { expired };
-            timelines.into_iter().for_each(|timeline| self.add_spare(context, timeline));
+            if let Ok(Reply::Spares(granted)) = result {
+                let deadline = self.called_at + CONFIRMATION_TIMEOUT;
+                granted.into_iter().for_each(|timeline| self.start_check(context, timeline, deadline));
+            } else {
+                expired.into_iter().for_each(|timeline| self.add_spare(context, timeline));
+            }
         }
         self.send_checks(context);
         if self.call.is_none() && std::mem::take(&mut self.is_in_demand) {
@@ -169,6 +185,7 @@ impl Pool {
                 let (requested_replica_count, count) = (self.requested_replica_count, count as u32);
                 let command = Command::GrantSpares { requested_replica_count, count };
                 self.call = Some(exchanges.start_call(context, command, CALL_TIMEOUT));
+                self.called_at = context.now;
             }
         }
     }
@@ -176,16 +193,19 @@ impl Pool {
     fn send_checks(&mut self, context: &mut Context) {
         let mut timelines_by_host = BTreeMap::<NodeId, Vec<TimelineId>>::new();
         self.unconfirmed.retain(|&timeline, check| {
+            if check.deadline <= context.now {
+                return false;
+            }
             if check.time <= context.now {
                 let host_count = if check.delay < FAILOVER_CHECK_DELAY { 1 } else { usize::MAX };
                 for &host in context.map.get_hosts(timeline).iter().take(host_count) {
                     timelines_by_host.entry(host).or_default().push(timeline);
                 }
-                check.delay *= 2;
+                check.delay = (2 * check.delay).min(MAX_CHECK_DELAY);
                 check.time = context.now + check.delay;
             }
             context.wake_at(check.time);
-            check.delay <= MAX_CHECK_DELAY
+            true
         });
         for (host, timelines) in timelines_by_host {
             context.send(host, Body::CheckClaims(CheckPurpose::Confirm, timelines));

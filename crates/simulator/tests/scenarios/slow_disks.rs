@@ -207,3 +207,17 @@ fn burst_of_vat_creations_is_only_delayed() -> TestResult {
     }
     Ok(())
 }
+
+/// The founding spares are used up first, so each of the later ones needs a grant and an election.
+#[test]
+fn steady_vat_creations_take_a_few_syncs() -> TestResult {
+    for sync_delay in [400, 500, 800].map(Duration::from_millis) {
+        let mut simulation = start_slow_cluster(sync_delay)?;
+        simulation.clients.use_real_timeouts();
+        for _ in 0..40 {
+            let (_, task) = simulation.submit_call(A, vec![Step::CreateVat { replica_count: None }]);
+            expect_commit_within(&mut simulation, task, 20 * sync_delay)?;
+        }
+    }
+    Ok(())
+}
