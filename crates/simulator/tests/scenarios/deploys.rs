@@ -387,3 +387,24 @@ fn upgrades_of_a_streamed_call_stay_within_the_length_of_a_batch() -> TestResult
 fn upgrades_of_a_streamed_call_stay_within_the_time_of_a_batch() -> TestResult {
     verify_batches_of_upgrades(start_cluster()?, Duration::from_millis(1), 6)
 }
+
+/// The sequencer reaches the object, whose upgrade throws, for every second call.
+#[test]
+fn calls_whose_upgrade_fails_abort_within_their_stream() -> TestResult {
+    const CALL_COUNT: u8 = 40;
+    let mut simulation = start_cluster()?;
+    let access = create_outdated_object(&mut simulation, get_field(A, 1), vec![Step::Throw])?;
+    count_executions(&mut simulation, &[append(A, 0)], 60)?;
+    let count_attempts = |simulation: &Simulation| sum_reports(simulation, None, |report| report.attempts_total);
+    let previous_count = count_attempts(&simulation);
+    let mut tasks = Vec::new();
+    for (index, step) in (0..CALL_COUNT).zip([access, read(A, 2)].into_iter().cycle()) {
+        tasks.push(simulation.submit_call(B, vec![append(B, index), append(A, 0), step]).1);
+        simulation.run_for(Duration::from_micros(200))?;
+    }
+    let expected_errors = [Some(ErrorCode::ApplicationError), None].repeat(usize::from(CALL_COUNT / 2));
+    assert_eq!(wait_for_errors(&mut simulation, &tasks)?, expected_errors);
+    assert_eq!(count_attempts(&simulation) - previous_count, u64::from(CALL_COUNT));
+    assert_eq!(get_length(&mut simulation, A, 0)?, u32::from(60 + CALL_COUNT / 2));
+    Ok(())
+}

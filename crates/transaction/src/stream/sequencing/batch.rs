@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, time::Duration};
 use bytes::Bytes;
 use rustc_hash::FxHashMap;
 use vatline_commit::stream::{Executed, ExecutedBranch, Slot, StreamId};
-use vatline_model::{ConsoleLine, Execution, KeySpace, Lane, TimelineId, Timestamp};
+use vatline_model::{ConsoleLine, Execution, Failure, KeySpace, Lane, TimelineId, Timestamp};
 
 use super::{
     source::{PredictedRows, SubmissionSource},
@@ -44,6 +44,15 @@ impl RemoteWrites {
     }
 }
 
+/// The upgrades of one submission.
+#[derive(Default)]
+struct SubmissionUpgrades {
+    /// The arguments of those that its latest execution requires.
+    required: Vec<Bytes>,
+    /// By arguments, those that precede it in the batch and have aborted.
+    failures: BTreeMap<Bytes, Failure>,
+}
+
 pub(super) struct FormingBatch {
     pub timestamp: Timestamp,
     pub executed: Vec<Executed>,
@@ -79,7 +88,7 @@ impl FormingBatch {
 
     /// Adds `submission` to the batch, after the upgrades that it requires. After an error the batch has gained only upgrades.
     ///
-    /// An upgrade that fails, needs another timeline or exceeds the limits of the batch is left to the root, which finds it on
+    /// An upgrade that needs another timeline or exceeds the limits of the batch is left to the root, which finds it on
     /// the rows of [`Refusal::Uncovered`].
     pub fn execute(
         &mut self,
@@ -89,32 +98,36 @@ impl FormingBatch {
         (remote, upgrade_ids): (&mut RemoteWrites, &mut UpgradeIds),
         submission: &Submission,
     ) -> Result<(), Obstacle> {
-        let mut round_count = 0;
+        let (mut round_count, mut upgrades) = (0, SubmissionUpgrades::default());
         loop {
-            let (mut upgrades, previous_count) = (Vec::new(), upgrade_ids.committed_count);
-            let result = self.execute_member(leader, services, host, remote, submission, Some(&mut upgrades));
-            for arguments in upgrades.into_iter().filter(|_| round_count < MAX_UPGRADE_ROUND_COUNT) {
+            let previous_count = upgrade_ids.committed_count;
+            let result = self.execute_member(leader, services, host, remote, submission, &mut upgrades);
+            for arguments in
+                std::mem::take(&mut upgrades.required).into_iter().filter(|_| round_count < MAX_UPGRADE_ROUND_COUNT)
+            {
                 if !self.is_within_limits(services, host, MAX_UPGRADING_BATCH_TIME) {
                     break;
                 }
                 let upgrade = upgrade_ids.create_submission(services, host.now, leader.timeline, submission, arguments);
                 let Some(upgrade) = upgrade else { continue };
-                match self.execute_member(leader, services, host, remote, &upgrade, None) {
-                    Ok(()) => upgrade_ids.committed_count += 1,
+                match self.execute_member(leader, services, host, remote, &upgrade, &mut SubmissionUpgrades::default())
+                {
+                    Ok(failure) => {
+                        upgrade_ids.committed_count += 1;
+                        upgrades.failures.extend(failure.map(|failure| (upgrade.invocation.arguments, failure)));
+                    }
                     Err(Obstacle::Refusal(_)) => break,
                     Err(lock @ Obstacle::Lock(_)) => return Err(lock),
                 }
             }
             if upgrade_ids.committed_count == previous_count {
-                return result;
+                return result.map(drop);
             }
             round_count += 1;
         }
     }
 
-    /// Adds `submission` to the batch. After an error the batch is unchanged.
-    ///
-    /// `upgrades` gets those that the execution requires. It is `None` if `submission` is itself the sequencer's upgrade.
+    /// Adds `submission` to the batch, and returns its failure if it aborts. After an error the batch is unchanged.
     fn execute_member(
         &mut self,
         leader: &mut Leader,
@@ -122,8 +135,8 @@ impl FormingBatch {
         host: &mut Host,
         remote: &mut RemoteWrites,
         submission: &Submission,
-        upgrades: Option<&mut Vec<Bytes>>,
-    ) -> Result<(), Obstacle> {
+        upgrades: &mut SubmissionUpgrades,
+    ) -> Result<Option<Failure>, Obstacle> {
         let &Submission { attempt, ref invocation, ref claim, ref branches, .. } = submission;
         if !host.has_required_deploy()
             || !branches.iter().all(|branch| remote.overlay.is_complete(branch.snapshot.watermark))
@@ -134,22 +147,21 @@ impl FormingBatch {
         let invocation = &mut invocation.clone();
         update_wall_time(invocation, host, true);
         let (timelines, predicted, overlay) = (&mut *host.timelines, &mut self.predicted, &remote.overlay);
-        let source = &mut SubmissionSource { submission, leader, timelines, predicted, overlay };
+        let failed_upgrades = &upgrades.failures;
+        let source = &mut SubmissionSource { submission, leader, timelines, predicted, overlay, failed_upgrades };
         let (execution, mut workspace) =
             execute_turn(host.engine, invocation, Some(claim), host.placement.get_root_object(), source);
         let inputs = workspace.list_inputs();
         let verdict = match execution {
             Execution::Returned(result) => Ok(result),
             Execution::Failed(_) if workspace.has_lost_reads => return Err(Refusal::TooLarge.into()),
-            // No executor would pass the failure to the requester of the upgrade.
-            Execution::Failed(_) if upgrades.is_none() => return Err(Refusal::TooLarge.into()),
             Execution::Failed(failure) => Err(failure),
             Execution::Incomplete => {
-                upgrades.into_iter().for_each(|upgrades| upgrades.append(&mut workspace.needs.upgrades));
+                upgrades.required = std::mem::take(&mut workspace.needs.upgrades);
                 return Err(Refusal::Uncovered(inputs).into());
             }
-            Execution::UpgradesRequired(mut arguments) => {
-                upgrades.into_iter().for_each(|upgrades| upgrades.append(&mut arguments));
+            Execution::UpgradesRequired(arguments) => {
+                upgrades.required = arguments;
                 return Err(Refusal::Uncovered(inputs).into());
             }
             Execution::OverBudget => return Err(Refusal::TooLarge.into()),
@@ -210,10 +222,11 @@ impl FormingBatch {
         self.byte_count += written_bytes;
         self.console_lines.extend(console_lines);
         self.add_own_footprint(own_footprint);
+        let failure = verdict.as_ref().err().cloned();
         if invocation.target.timeline == leader.timeline {
             services.router.reply(attempt.executor, Reply::Executed { attempt, verdict });
         }
-        Ok(())
+        Ok(failure)
     }
 
     /// Returns true if `footprint` uses a hot row.

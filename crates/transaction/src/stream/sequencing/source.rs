@@ -2,8 +2,9 @@
 
 use std::collections::BTreeMap;
 
+use bytes::Bytes;
 use vatline_commit::stream::StreamId;
-use vatline_model::{Key, Row, RowAddress, Scan, TimelineId, Timelines};
+use vatline_model::{Failure, Key, Row, RowAddress, Scan, TimelineId, Timelines};
 
 use crate::{
     cells::{RowFootprint, RowSource, overlay_scan},
@@ -59,6 +60,7 @@ pub(super) struct SubmissionSource<'a> {
     pub timelines: &'a mut dyn Timelines,
     pub predicted: &'a mut PredictedRows,
     pub overlay: &'a Overlay,
+    pub failed_upgrades: &'a BTreeMap<Bytes, Failure>,
 }
 
 impl SubmissionSource<'_> {
@@ -96,6 +98,10 @@ impl RowSource for SubmissionSource<'_> {
         }
         let (rows, limit) = (rows.into_iter().filter(|(_, row)| !row.is_empty()), scan.limit as usize);
         Some(if scan.is_reverse { rows.rev().take(limit).collect() } else { rows.take(limit).collect() })
+    }
+
+    fn find_upgrade_failure(&self, arguments: &[u8]) -> Option<&Failure> {
+        self.failed_upgrades.get(arguments)
     }
 
     fn get_vats(&self) -> &[(Option<u8>, TimelineId)] {
