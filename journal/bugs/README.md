@@ -169,6 +169,7 @@
 - [The backfill after an upgrade skipped the step of a rolled-back class](deploys/backfill-skips-rolled-back-step.md)
 - [A backfill never ended while the application created vats](deploys/backfill-waits-for-new-vats.md)
 - [A deploy before the finalization stored jobs and tasks that 0.4.0 could not handle](deploys/built-in-classes-precede-finalization.md)
+- [A call committed a hotfix's code with the exception of the replaced migration](deploys/call-keeps-failed-upgrade-across-hotfix.md)
 - [A migration that converted an enum and changed a discriminant aborted](deploys/changed-discriminant-aborts-migration.md)
 - [`migration status` stalled every node whose vats were not cached](deploys/class-counts-stall-cold-nodes.md)
 - [An edited initializer or argument was refused as a change of another field's type](deploys/code-edit-changes-field-type.md)

@@ -54,6 +54,8 @@ struct Access {
     is_write_only: bool,
     /// After its reads, it does not end until this deploy executes it.
     min_deploy: u32,
+    /// It requires an upgrade with each `min_deploy`, all of which fail. `writing_deploy` is the earliest that has executed one.
+    upgrades: Vec<u32>,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -113,6 +115,16 @@ impl Engine for RecordingEngine {
         if self.deploy.0 < access.min_deploy {
             return Execution::DeployMissing(DeployNumber(access.min_deploy));
         }
+        if invocation.kind == InvocationKind::Upgrade {
+            return Execution::Failed(Failure::new(ErrorCode::ApplicationError, self.deploy.0.to_string()));
+        }
+        let encode_upgrade = |&min_deploy: &u32| encode_payload(&Access { min_deploy, ..Access::default() });
+        let upgrades = Vec::from_iter(access.upgrades.iter().map(encode_upgrade));
+        let find_deploy = |arguments: &Bytes| turn.find_upgrade_failure(arguments)?.message.parse::<u32>().ok();
+        let Some(deploys) = upgrades.iter().map(find_deploy).collect::<Option<Vec<_>>>() else {
+            return Execution::UpgradesRequired(upgrades);
+        };
+        observation.writing_deploy = deploys.into_iter().min().unwrap_or(observation.writing_deploy);
         Execution::Returned(encode_payload(&observation))
     }
 }
@@ -405,6 +417,21 @@ fn query_that_spans_deploys_reads_a_new_snapshot() -> TestResult {
         }
         let Observation { executing_deploy, writing_deploy } = fixture.wait_for_observation(query)?.unwrap();
         assert_eq!((executing_deploy, writing_deploy), (3, 2), "is_background={is_background}");
+    }
+    Ok(())
+}
+
+#[test]
+fn call_that_spans_a_deploy_repeats_its_failed_upgrades() -> TestResult {
+    for is_background in [false, true] {
+        let mut fixture = Fixture::start(1)?;
+        let access = Access { vats: vec![A], is_background, upgrades: vec![1, 2], ..Access::default() };
+        let call = fixture.submit_access(Duration::ZERO, &access);
+        fixture.simulation.run_for(Duration::from_millis(100))?;
+        let deploy = fixture.submit_deploy(NodeId(1));
+        fixture.wait_for_deploy(deploy)?;
+        let Observation { executing_deploy, writing_deploy } = fixture.wait_for_observation(call)?.unwrap();
+        assert_eq!((executing_deploy, writing_deploy), (2, 2), "is_background={is_background}");
     }
     Ok(())
 }

@@ -150,9 +150,11 @@ impl Transaction {
     }
 
     pub fn begin_execution(&mut self, host: &Host) {
-        // Later code can lack the conversion of a row that the last execution has read, and nothing validates a snapshot's failure.
-        if self.reads.snapshot_read.is_some() && self.deploy.is_some_and(|deploy| deploy < host.engine.get_deploy()) {
+        // No commit validates these against later code, which can lack the conversion of a snapshot's row or repair an upgrade.
+        let has_unvalidated_reads = self.reads.snapshot_read.is_some() || !self.reads.cache.failed_upgrades.is_empty();
+        if has_unvalidated_reads && self.deploy.is_some_and(|deploy| deploy < host.engine.get_deploy()) {
             self.invalidate_reads();
+            self.reads.cache.failed_upgrades = Default::default();
         }
         self.deploy = (self.invocation.kind != InvocationKind::DryRun).then(|| host.engine.get_deploy());
         self.console_lines.clear();
