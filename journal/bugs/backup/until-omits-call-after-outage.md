@@ -17,13 +17,18 @@ was lower than at TIME, and so was every bound from it. A turn of a term that be
 
 The plan reads every block of a timeline until that is complete up to TIME, also one without an earlier turn.
 
-The same change fixes two finds with later calls. In `until_has_later_calls_after_deferred_turn`, a later prepare had raised the clock of an entry with an earlier turn; its arrival now bounds the leader's clock.
+A step forward of all clocks also lowers the offset, if the hybrid clock is ahead. A later turn then gave a bound below calls from before TIME, also in one vat. Found by reading, and shown by
+`a_later_step_forward_omits_no_transfer`. Each bound from an entry now includes the amount by which the offset has fallen between the uploader's two headers. For a former term that needs
+a second object that is not full, since a restart lowers the offset too.
+
+The first change also fixes two finds with later calls. In `until_has_later_calls_after_deferred_turn`, a later prepare had raised the clock of an entry with an earlier turn; its arrival now bounds the leader's clock.
 In `until_has_later_calls_after_large_transaction`, a footprint that was applied in parts did not set the time of its entry.
 
 **Rejected.** To include every entry without a turn of a failed leader: the directory has only such entries, so each failure of its leader would extend the cut to that failure. To store a time in those entries: it changes the format.
 
 **Cost.** The plan decodes the writes of the entries around TIME. A call that arrived by TIME, and whose leader failed between its prepare and the next time in its log, extends the cut to that prepare.
 
-**Limit.** An entry that belongs to no call, such as a deploy's, still needs a header or a later call to show a jump just before it.
+**Limit.** An entry that belongs to no call, such as a deploy's, still needs a header or a later call to show a jump just before it. A step forward after TIME can still hide calls
+if the hybrid clock was ahead, and their leader's term ends before a full object uploads them: the first after a restart, or a periodic one.
 
 **Tests.** The seeded `an_outage_omits_no_call_whose_turns_follow_the_restart` and `a_later_prepare_of_a_failed_leader_does_not_move_the_cut` failed before. Only its script covers the large transaction.

@@ -105,10 +105,15 @@ impl Interval {
             let is_own_term = leader_term == Some(entry.term);
             if term.replace(entry.term) != Some(entry.term) {
                 leader_clock = if is_own_term { latest_clock } else { Timestamp(u64::MAX) };
-                commit_clock = if is_own_term { add_offset(time, get_offset(&self.end)) } else { Timestamp(u64::MAX) };
+                commit_clock = leader_clock;
             }
+            // A step forward lowers the offset of later entries. So does a restart, whose object is full, but that ends the term.
+            let step =
+                if is_own_term || !self.end.is_full { get_offset(&self.start).saturating_sub(min_offset) } else { 0 };
             let find_clock_at_time = |earlier_time: Option<Timestamp>| {
-                earlier_time.map_or(Timestamp(u64::MAX), |earlier| add_offset(time, compute_offset(clock, earlier)))
+                earlier_time.map_or(Timestamp(u64::MAX), |earlier| {
+                    add_offset(time, compute_offset(clock, earlier).saturating_add(step))
+                })
             };
             let arrival_time = turn_time.max(prepared_time);
             leader_clock = leader_clock.min(find_clock_at_time(arrival_time));

@@ -232,3 +232,21 @@ fn an_inherited_header_after_a_restart_is_no_step_of_the_clocks() {
         assert_exact_recovery(&model, time_ms, "after a restart");
     }
 }
+
+/// The step lowers the offset, because the hybrid clock is already ahead.
+#[test]
+fn a_later_step_forward_omits_no_transfer() {
+    for (error_ms, term) in [(500, 1), (500, 2), (20_000, 1), (20_000, 2), (2 * HOUR_MS, 1)] {
+        let mut model = Model { offset_ms: HOUR_MS, has_entry_times: true, ..Model::start() };
+        model.run_for(2500);
+        model.take_backup();
+        model.run_for(2700);
+        model.run_with_clock_error(90, error_ms as i64);
+        model.term = term;
+        model.run_with_clock_error(4000, error_ms as i64);
+        for time_ms in (4200..5200).step_by(70) {
+            println!("error_ms={error_ms}, term={term}, time_ms={time_ms}");
+            model.recover(RecoveryTarget::Time(convert_ms(time_ms))).unwrap();
+        }
+    }
+}
