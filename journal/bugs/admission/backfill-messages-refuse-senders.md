@@ -16,5 +16,8 @@ that are handled. So the backfill ends under any load of calls, and both credits
 
 **Cost.** While calls alone overload the handlers, a backfill that sends to them is slower. In the simulator it upgraded 682 objects in 100 s, and had upgraded all 1,500 before.
 
+**A regression,** which another tester showed with `open/recent/backfill_stalls_behind_backlog`: behind a backlog of 2 minutes, a backfill upgraded 2 of 300 objects in 40 s, although no call sent.
+It now also gets the credit that calls leave unused. `backfill_behind_a_long_backlog_takes_the_credit_that_calls_leave` failed without that.
+
 **What remains.** If `migrate` calls an object on another node, and that object sends, its leader gets no mark and treats the upgrade as a call. The mark would need a new variant in the prepare.
 The message of a call still waits behind the earlier ones of its channel. Up to 64 large upgrades of a vat can pass the check before the first is charged.

@@ -20,7 +20,7 @@ const CREDIT_PER_DELIVERY: f64 = 0.875;
 /// The credit that calls keep whatever handlers send, at a delay of [`MAX_MESSAGE_DELAY`]. It falls in proportion to a longer
 /// delay, so the backlog stops growing however many further messages each one of a call causes.
 const RESERVED_CREDIT_PER_DELIVERY: f64 = 0.5;
-/// The same for a backfill, so that it ends under any load of calls. With [`CREDIT_PER_DELIVERY`] it is below 1.
+/// The same for a backfill, which also gets what calls leave unused. So it ends under any load of calls. With [`CREDIT_PER_DELIVERY`] it is below 1.
 const BACKFILL_CREDIT_PER_DELIVERY: f64 = 0.0625;
 /// A backfill needs credit from this part of [`MAX_MESSAGE_DELAY`] on, which leaves the rest to calls.
 const BACKFILL_DELAY_SHARE: f64 = 0.5;
@@ -58,8 +58,10 @@ impl Destination {
         let reserved_credit = RESERVED_CREDIT_PER_DELIVERY * credit_factor;
         let repayment = self.handler_debt.min(delivered_count * (CREDIT_PER_DELIVERY - reserved_credit));
         self.handler_debt = (self.handler_debt - repayment).min(self.message_count as f64);
-        self.credit = self.credit.min(MIN_BACKLOG_LENGTH as f64) + delivered_count * CREDIT_PER_DELIVERY - repayment;
-        let backfill_credit = self.backfill_credit + delivered_count * BACKFILL_CREDIT_PER_DELIVERY * credit_factor;
+        let unused_credit = (self.credit - MIN_BACKLOG_LENGTH as f64).max(0.0);
+        self.credit += delivered_count * CREDIT_PER_DELIVERY - repayment - unused_credit;
+        let backfill_credit =
+            self.backfill_credit + unused_credit + delivered_count * BACKFILL_CREDIT_PER_DELIVERY * credit_factor;
         self.backfill_credit = backfill_credit.min(self.message_count as f64 * BACKFILL_CREDIT_PER_DELIVERY);
     }
 

@@ -303,6 +303,29 @@ fn backfill_and_endless_calls_share_the_handlers_with_a_bounded_backlog() {
 }
 
 #[test]
+fn backfill_behind_a_long_backlog_takes_the_credit_that_calls_leave() {
+    let (mut backpressure, destination) = (Backpressure::default(), TimelineId(1));
+    backpressure.resize_backlog(Duration::ZERO, destination, 100_000);
+    let mut backfill_count = 0;
+    for now in (1..=100).map(|step| PROGRESS_INTERVAL * step) {
+        backpressure.record_delivery(now, destination, 100, now);
+        backpressure.resize_backlog(now, destination, -100);
+        for _ in 0..20 {
+            assert!(backpressure.check_sender(now, destination).is_ok());
+            backpressure.resize_backlog(now, destination, 1);
+            backpressure.charge_message(now, destination, MessageOrigin::Call);
+        }
+        while backfill_count < 10_000 && backpressure.check_backfill(now, destination).is_ok() {
+            backpressure.resize_backlog(now, destination, 1);
+            backpressure.charge_message(now, destination, MessageOrigin::Backfill);
+            backfill_count += 1;
+        }
+    }
+    // The handlers have handled 10,000 messages, and the calls have sent 2,000.
+    assert!((5000..7500).contains(&backfill_count), "backfill_count={backfill_count}");
+}
+
+#[test]
 fn outage_of_the_destination_and_its_backlog_refuse_no_sender() {
     let mut state = Default::default();
     for (capacity, seconds) in [(100, 2), (0, 30), (100, 40)] {
