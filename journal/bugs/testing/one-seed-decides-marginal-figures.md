@@ -8,6 +8,7 @@
 |---|---|---|
 | Two tests of overload, and `…with_syncs_of_60_ms` | | None. The product was fixed, for [overload](../admission/hot-vat-pays-for-its-node.md) and [slow disks](../disks/equally-slow-disk-seems-degraded.md) |
 | `each_kind_keeps_80_percent_at_five_times_…`, when heartbeats grew later | Of seeds 1 to 16, 4 failed at 945662b2 and 6 at fcae7bb2 | `check_seeds`, for the p99 of 1.5 times. Every seed must keep the shares, and meet 4 times |
+| `backlog_of_queries_is_bounded_…`, when entries got their leader's time | Of seeds 1 to 16, 2 fail without that byte and 4 with it, among them its own | `check_seeds`, for both limits. Every seed must stay below twice the backlog, and end it a second later. An expected failure has the earlier limits on every seed |
 | `burst_causes_no_recovery_…` | 1 of 8 failed in 0.4.0 | `check_seeds`, for late calls and recoveries. Every seed has at most 6 and 50 |
 | `…while_a_zone_with_shards_is_paused` | 3 of 8 failed in 0.4.0 | Eight seeds. Two must meet the ratio of 1.5, and all one of 2.5. An expected failure has the earlier limit on every seed |
 | The costs of hot purchases | 21 trips on 1 of 5, and 20 on the others | The same limits on the medians of five seeds, and every seed within 12.5% of them |
