@@ -425,3 +425,24 @@ fn call_whose_prediction_searches_the_vat_of_its_sequencer_stays_in_its_stream()
     assert_eq!([get_length(&mut simulation, A, 0)?, get_length(&mut simulation, B, 100)?], [61, 1]);
     Ok(())
 }
+
+/// The calls arrive within 12 ms. An upgrade within the hot object's vat runs in the stream.
+#[test]
+fn known_issue_hot_row_is_slow_if_the_upgrade_of_each_selected_object_uses_another_vat() -> TestResult {
+    const CALL_COUNT: u8 = 60;
+    let measure_duration = |upgrade_vat| -> Result<Duration, Violation> {
+        let mut simulation = start_cluster()?;
+        let select = |alternatives| [Step::Select { source: get_field(A, 0), alternatives }];
+        count_executions(&mut simulation, &select(vec![read(A, 1)]), CALL_COUNT)?;
+        let accesses = (1..=CALL_COUNT).map(|index| {
+            create_outdated_object(&mut simulation, get_field(A, index), vec![append(upgrade_vat, 100 + index)])
+        });
+        let steps = select(accesses.collect::<Result<_, _>>()?);
+        let start = simulation.time();
+        count_executions(&mut simulation, &steps, CALL_COUNT)?;
+        Ok(simulation.time() - start)
+    };
+    let durations = [measure_duration(A)?, measure_duration(C)?];
+    assert!(durations[1] > 5 * durations[0], "durations={durations:?} are close, so this is no known issue");
+    Ok(())
+}

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use vatline_model::{
     NodeId, SessionId, TimelineId,
+    admin::{AdminRequest, directory::DirectoryRequest},
     client::{RequestBody, ResponseBody},
 };
 use vatline_simulator::{
@@ -219,5 +220,30 @@ fn steady_vat_creations_take_a_few_syncs() -> TestResult {
             expect_commit_within(&mut simulation, task, 20 * sync_delay)?;
         }
     }
+    Ok(())
+}
+
+#[test]
+fn known_issue_operator_request_reports_an_outage_of_a_slow_directory() -> TestResult {
+    let mut simulation = start_slow_cluster(Duration::from_millis(2500))?;
+    let request = AdminRequest::Directory(DirectoryRequest::AllocateRequestId);
+    let task = simulation.submit_admin(Route::Node(NodeId(9)), &request);
+    let has_outage =
+        simulation.run_until(2 * TIMEOUT, |simulation| simulation.clients.get_task(task).unavailable_at.is_some())?;
+    assert!(has_outage, "the request did not get `timeline_unavailable`, so this is no known issue");
+    Ok(())
+}
+
+#[test]
+fn known_issue_failover_on_slow_disks_takes_over_20_s() -> TestResult {
+    let sync_delay = Duration::from_secs(4);
+    let mut simulation = start_slow_cluster(sync_delay)?;
+    let leader = simulation.find_leader(A)?;
+    simulation.cluster.crash_node(leader, Crash::PowerLoss);
+    let ((_, task), start) = (simulation.submit_call(A, vec![append(A, 0)]), simulation.time());
+    expect_commit_within(&mut simulation, task, 20 * sync_delay)?;
+    // The call's own entry takes one sync.
+    let failover_time = simulation.time() - start - sync_delay;
+    assert!(failover_time > Duration::from_secs(20), "failover_time={failover_time:?}, so this is no known issue");
     Ok(())
 }

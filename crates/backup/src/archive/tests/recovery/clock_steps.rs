@@ -209,6 +209,13 @@ fn a_slow_call_of_a_failed_leader_moves_the_cut_only_if_it_has_committed() {
     }
 }
 
+/// The entries of cluster version 1 have no times. The call commits 800 ms after the time of the recovery.
+#[test]
+fn known_issue_a_slow_call_of_a_failed_leader_moves_the_cut_before_the_finalization() {
+    let (model, time) = (fail_leaders_after_slow_call(900, 0, false), convert_ms(4600));
+    assert_eq!(model.recover(RecoveryTarget::Time(time)), Ok((time, model.count_transfers(time) + 1)));
+}
+
 /// The first object of a series has the header of the last inherited spool file, if no capture has preceded it.
 #[test]
 fn an_inherited_header_after_a_restart_is_no_step_of_the_clocks() {
