@@ -86,6 +86,7 @@
 - [A later start with a clock that was behind moved `restore --until TIME`, or made it fail](backup/until-follows-later-wrong-clock.md)
 - [After a change of leader, `restore --until TIME` had calls that began after TIME](backup/until-has-later-calls-after-leader-change.md)
 - [After a leader's failure, `restore --until TIME` had calls that began after TIME](backup/until-has-later-calls-after-leader-failure.md)
+- [After an outage, `restore --until TIME` omitted an acknowledged call](backup/until-omits-call-after-outage.md)
 - [`restore --until TIME` stopped where all clocks had been ahead, and went on where they had been behind](backup/until-stops-at-clock-step.md)
 
 ## clients
@@ -206,6 +207,7 @@
 - [An idle object ran an old step or initializer with a later rate](deploys/edited-static-field-changes-idle-object.md)
 - [A caught exception in an old step skipped a later step](deploys/exception-in-old-step-skips-new-step.md)
 - [A node that once failed to load a deploy kept its old code, or none, for good](deploys/failed-load-is-never-repeated.md)
+- [One failing migration made all waiting calls of a hot object commit alone](deploys/failed-upgrade-excludes-calls-from-stream.md)
 - [An array that is filled with an enum member hides a renumbering](deploys/filled-array-hides-renumbered-enum.md)
 - [Nothing enforced the deploy of the unchanged source](deploys/first-deploy-after-upgrade.md)
 - [The first deploy after an upgrade missed edited imports, and refused unchanged sources](deploys/first-deploy-comparison.md)
@@ -257,6 +259,7 @@
 - [A paused leader committed a call with earlier code after `deploy` had returned](deploys/paused-leader-commits-earlier-code.md)
 - [A deploy changed the meaning of a pending timer, or removed its method](deploys/pending-message-misread.md)
 - [Deploying the unchanged source changed a migration that 0.1.0 left pending](deploys/pending-migration-of-first-release.md)
+- [After a deploy, predictions searched behind their stream, and their calls committed alone](deploys/prediction-searches-behind-its-stream.md)
 - [A property changed to another enum of its field](deploys/property-changes-to-sibling-enum.md)
 - [A query that spanned two deploys got a false `method_not_allowed`](deploys/query-keeps-rows-across-deploys.md)
 - [A query failed with an exception that its object's `migrate` throws in no transaction](deploys/query-trusts-upgrade-in-memory.md)
@@ -320,6 +323,7 @@
 - [An idle object of 0.1.0 or 0.2.0 got a later initializer without a confirmation](deploys/upgrade-guesses-initializer.md)
 - [An upgrade ignored an argument of `super`](deploys/upgrade-ignores-super-argument.md)
 - [The upgrade of an object of 0.1.0 restored a deleted field](deploys/upgrade-restores-deleted-field.md)
+- [A sequencer ran all upgrades of one call in one batch](deploys/upgrades-of-sequencer-exceed-its-batch.md)
 - [After a deploy, the upgrades of calls stopped streams and refused their own requesters](deploys/upgrades-starve-their-requesters.md)
 - [An accepted deploy turned the queued visits of a job into dead letters](deploys/visit-checked-against-wrong-deploy.md)
 - [A deploy that widened a template literal type was refused](deploys/wider-template-type-is-refused.md)
@@ -384,6 +388,7 @@
 - [A disk from before the cluster grew led beside the real leaders](disks/old-disk-leads-after-growth.md)
 - [An old disk made a healthy node discard its replicas](disks/old-disk-refutes-healthy-node.md)
 - [A founding permit that was mounted as one file stopped its node](disks/permit-is-mount-point.md)
+- [On slow disks, a node discarded every new spare vat](disks/pool-discards-slow-spares.md)
 - [A node whose copied disk had proved old never voted for a repaired vat](disks/refuted-copy-withholds-vote.md)
 - [A refuted disk discarded replicas that had no other copy](disks/refuted-disk-discards-only-copy.md)
 - [A node that its peers had refuted voted with another shard, and acknowledged commits were lost](disks/refuted-node-votes-with-another-shard.md)
