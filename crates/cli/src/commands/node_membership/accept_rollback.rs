@@ -24,7 +24,7 @@ use vatline_server::{ClusterDirectory, Rotation};
 use crate::{
     commands::{
         backup::{describe_run, warn_of_partial_transactions},
-        rotate::{readmit_members, reinstall_secrets},
+        rotate::{fetch_secrets_reports, readmit_members, reinstall_secrets},
         status::format_withheld_votes,
     },
     options::{ClusterOptions, ask_directory, ask_nodes, explain_error},
@@ -33,6 +33,10 @@ use crate::{
 };
 
 const STEP_TIMEOUT: Duration = Duration::from_secs(30);
+/// How long a node may take to get the latest secrets from its peers.
+const SECRETS_TIMEOUT: Duration = Duration::from_secs(5);
+const SECRETS_FILE_REMEDY: &str = "stop it, replace its secrets-ID.json with a copy of a member's, and start it. In the copy, \
+     set \"identity\" to its value in the replaced file, or to null if the node had no such file";
 const SALVAGE_REMEDY: &str = "put the latest directories back, or run `vatline backup --salvage` and restore it";
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 
@@ -77,6 +81,7 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     if !timelines.is_empty() {
         eprint!("{}", format_withheld_votes(&status));
         let mut plan = plan_rollback(&client, &status, &timelines).await?;
+        wait_for_common_secrets(&cluster, &client, &status).await?;
         if !accepts_abandoned_deploy {
             check_abandoned_deploys(&client, &status, &(&timelines - &plan.acceptance.diverged_timelines)).await?;
         }
@@ -202,17 +207,67 @@ async fn wait_for_common_map(client: &Client) -> anyhow::Result<ClusterStatus> {
         let requests = BTreeSet::from_iter(seeds.chain(nodes.iter().copied()))
             .into_iter()
             .map(|node| (node, AdminRequest::Directory(DirectoryRequest::DescribeMap)));
-        let replies = ask_nodes::<MapDescription>(client, requests).await.into_iter();
-        let node_versions: Vec<_> = replies.map(|(node, reply)| (node, reply.ok().map(|map| map.version))).collect();
+        let replies = ask_nodes::<MapDescription>(client, requests).await;
+        let node_versions: Vec<_> =
+            replies.iter().map(|(node, reply)| (*node, reply.as_ref().ok().map(|map| map.version))).collect();
         let latest_version = node_versions.iter().map(|&(_, version)| version).max().flatten();
         let listed_versions = node_versions.iter().filter(|(node, _)| nodes.contains(node));
         let versions: BTreeSet<_> = listed_versions.map(|&(_, version)| version).chain([latest_version]).collect();
         if versions.len() == 1 {
             return ask_directory(client, DirectoryRequest::GetStatus).await;
         }
+        if Instant::now() >= deadline {
+            let mut errors = replies.into_iter().filter_map(|(node, reply)| Some((node, reply.err()?)));
+            match errors.find(|(node, _)| nodes.contains(node)) {
+                Some((node, error)) => bail!(
+                    "node={} reaches its peers, but has not described its map: {}\nUse the cluster directory in which the last \
+                     rotation ran. A node that was drained before `vatline rotate operator-credential` does not know the \
+                     credential. For each such node: {SECRETS_FILE_REMEDY}. Then repeat the command.",
+                    node.host(),
+                    explain_error(error)
+                ),
+                None => bail!("the nodes have map_versions={versions:?}; check that they reach each other"),
+            }
+        }
+        tokio::time::sleep(POLL_INTERVAL).await;
+    }
+}
+
+/// Fails unless all reachable nodes will have one version of the secrets after [`reinstall_secrets`]. A drained node gets no
+/// later version from its peers, so it would refuse the acceptance, or become a member that accepts replaced tokens.
+async fn wait_for_common_secrets(
+    cluster: &ClusterOptions,
+    client: &Client,
+    status: &ClusterStatus,
+) -> anyhow::Result<()> {
+    let stored_version = Rotation::load_stored(&cluster.directory)?.map_or(0, |rotation| rotation.secrets.version);
+    let (nodes, deadline) = (list_reachable_hosts(status), Instant::now() + SECRETS_TIMEOUT);
+    loop {
+        let reports = fetch_secrets_reports(client, &nodes).await?;
+        let latest_version = reports.values().map(|report| report.version).max().unwrap_or(0);
+        if latest_version <= stored_version {
+            return Ok(());
+        }
+        let outdated_reports = reports.iter().filter(|(_, report)| report.version < latest_version);
+        let outdated_nodes: Vec<_> = outdated_reports.map(|(&node, _)| node).collect();
+        if outdated_nodes.is_empty() {
+            if nodes.len() < status.nodes.len() {
+                eprintln!(
+                    "warning: {} lacks the secrets with version={latest_version}. If the rollback undoes the drain of an \
+                     unreachable node, that node accepts replaced tokens. Before you start it, repeat the command with the \
+                     cluster directory in which the last rotation ran.",
+                    cluster.directory.display()
+                );
+            }
+            return Ok(());
+        }
         ensure!(
             Instant::now() < deadline,
-            "the nodes have map_versions={versions:?}; check that they reach each other"
+            "nothing was changed, because nodes={} and {} lack the secrets with version={latest_version}, which a drained \
+             node does not get from its peers. Repeat the command with the cluster directory in which the last rotation ran. \
+             If that is lost, then for each such node: {SECRETS_FILE_REMEDY}",
+            format_list(&outdated_nodes, 20),
+            cluster.directory.display()
         );
         tokio::time::sleep(POLL_INTERVAL).await;
     }

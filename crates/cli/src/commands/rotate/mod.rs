@@ -11,7 +11,7 @@ use serde_json::json;
 use vatline_server::{Rotation, format_secrets_file_name};
 
 use self::publisher::Publisher;
-pub use self::publisher::{readmit_members, reinstall_secrets};
+pub use self::publisher::{fetch_secrets_reports, readmit_members, reinstall_secrets};
 use crate::{
     options::ClusterOptions,
     output::{format_list, print_json},

@@ -47,18 +47,27 @@ async fn wait_for_next_poll(start_time: Instant, busy_node: NodeId) -> anyhow::R
     Ok(())
 }
 
+/// Fails unless each of `nodes` answers.
+pub async fn fetch_secrets_reports(
+    client: &Client,
+    nodes: &[NodeId],
+) -> anyhow::Result<BTreeMap<NodeId, SecretsReport>> {
+    let requests = nodes.iter().map(|&node| (node, AdminRequest::Server(ServerRequest::GetSecretsReport)));
+    let mut reports = BTreeMap::new();
+    for (node, reply) in ask_nodes::<SecretsReport>(client, requests).await {
+        let report = reply.map_err(explain_error).with_context(|| format!("node={node} does not answer"))?;
+        reports.insert(node, report);
+    }
+    Ok(reports)
+}
+
 /// Returns when each of `nodes` has stored the secrets of the cluster directory, or later ones. Copies of the nodes'
 /// directories can have brought earlier ones back.
 pub async fn reinstall_secrets(cluster: &ClusterOptions, client: &Client, nodes: &[NodeId]) -> anyhow::Result<()> {
     let Some(rotation) = Rotation::load_stored(&cluster.directory)? else { return Ok(()) };
     let (update, start_time) = (rotation.encode_update()?, Instant::now());
     loop {
-        let requests = nodes.iter().map(|&node| (node, AdminRequest::Server(ServerRequest::GetSecretsReport)));
-        let mut reports = BTreeMap::new();
-        for (node, reply) in ask_nodes::<SecretsReport>(client, requests).await {
-            let report = reply.map_err(explain_error).with_context(|| format!("node={node} does not answer"))?;
-            reports.insert(node, report);
-        }
+        let reports = fetch_secrets_reports(client, nodes).await?;
         let outdated_reports = reports.iter().filter(|(_, report)| report.version < rotation.secrets.version);
         let outdated_nodes: Vec<_> = outdated_reports.map(|(&node, _)| node).collect();
         let build_request =

@@ -251,33 +251,106 @@ fn a_node_whose_drain_a_rollback_has_undone_gets_the_later_rotations() {
     }
 }
 
+/// A cluster that waits for `accept-rollback`, on copies from before the drain of node 4 and the replacement of a token.
+struct UndoneDrain {
+    process: Process,
+    cluster: TestCluster,
+    /// The HTTP address of node 4.
+    address: String,
+    old_token: String,
+    token: String,
+}
+
+impl UndoneDrain {
+    /// `after_drain` runs before the replacement of the token.
+    fn start(after_drain: impl FnOnce(&TestCluster)) -> Self {
+        let (cluster, [old_token]) = start_savings(4);
+        let get_data_path = |node: u32| cluster.path.join(format!("nodes/{node}/data"));
+        cluster.run(&["cluster", "stop"]);
+        let copy_paths =
+            [1, 2, 3, 4].map(|node| copy_directory(&cluster, &get_data_path(node), &format!("copy-{node}")));
+        let address = cluster.read_node(4)["http_address"].as_str().unwrap().to_owned();
+        cluster.run(&["cluster", "start"]);
+        cluster.run(&["node", "drain", "4"]);
+        after_drain(&cluster);
+        let token = cluster.run(&["rotate", "token", &old_token]);
+        cluster.run(&["cluster", "stop"]);
+        for (node, copy_path) in (1..).zip(copy_paths) {
+            fs::remove_dir_all(get_data_path(node)).unwrap();
+            fs::rename(copy_path, get_data_path(node)).unwrap();
+        }
+        let process = Self::start_drained_node(&cluster);
+        cluster.assert_failure(&["cluster", "start"], "vatline node accept-rollback");
+        wait_until(|| cluster.run_json(&["status"])["nodes"][3]["is_reachable"] == true);
+        Self { process, cluster, address, old_token, token }
+    }
+
+    fn start_drained_node(cluster: &TestCluster) -> Process {
+        Process(Command::new(BINARY).args(["node", "--config"]).arg(cluster.path.join("nodes/4")).spawn().unwrap())
+    }
+
+    /// Returns a cluster directory without `rotation.json`.
+    fn copy_client_files(&self) -> String {
+        let path = self.cluster.temporary_directory.path().join("client");
+        fs::create_dir(&path).unwrap();
+        for name in ["client.json", "operator.credential"] {
+            fs::copy(self.cluster.path.join(name), path.join(name)).unwrap();
+        }
+        path.to_str().unwrap().to_owned()
+    }
+
+    fn restart_with_secrets_of_member(self) -> Self {
+        drop(self.process);
+        let nodes_path = self.cluster.path.join("nodes");
+        let mut update: Json = serde_json::from_slice(&fs::read(nodes_path.join("1/secrets-1.json")).unwrap()).unwrap();
+        update["identity"] = Json::Null;
+        fs::write(nodes_path.join("4/secrets-4.json"), update.to_string()).unwrap();
+        let process = Self::start_drained_node(&self.cluster);
+        wait_until(|| super::load::post_request(&self.address, "", "/v1/query", "{}").is_ok());
+        wait_until(|| self.cluster.run_json(&["status"])["nodes"][3]["is_reachable"] == true);
+        Self { process, ..self }
+    }
+
+    fn assert_token_is_replaced(&self) {
+        for (token, expected_status) in [(&self.token, 200), (&self.old_token, 403)] {
+            let body = json!({"ref": token, "method": "getBalance"}).to_string();
+            wait_until(|| {
+                super::load::post_request(&self.address, "", "/v1/query", &body)
+                    .is_ok_and(|(status, _)| status == expected_status)
+            });
+        }
+    }
+}
+
 #[test]
 fn a_running_node_whose_drain_a_rotation_has_followed_takes_part_in_the_rollback() {
-    let (cluster, [old_token]) = start_savings(4);
-    let get_data_path = |node: u32| cluster.path.join(format!("nodes/{node}/data"));
-    cluster.run(&["cluster", "stop"]);
-    let copy_paths = [1, 2, 3, 4].map(|node| copy_directory(&cluster, &get_data_path(node), &format!("copy-{node}")));
-    let address = cluster.read_node(4)["http_address"].as_str().unwrap().to_owned();
-    cluster.run(&["cluster", "start"]);
-    cluster.run(&["node", "drain", "4"]);
-    let token = cluster.run(&["rotate", "token", &old_token]);
-    cluster.run(&["cluster", "stop"]);
-    for (node, copy_path) in (1..).zip(copy_paths) {
-        fs::remove_dir_all(get_data_path(node)).unwrap();
-        fs::rename(copy_path, get_data_path(node)).unwrap();
-    }
-    let _process =
-        Process(Command::new(BINARY).args(["node", "--config"]).arg(cluster.path.join("nodes/4")).spawn().unwrap());
-    cluster.assert_failure(&["cluster", "start"], "vatline node accept-rollback");
-    wait_until(|| cluster.run_json(&["status"])["nodes"][3]["is_reachable"] == true);
-    cluster.run(&["node", "accept-rollback"]);
-    for (token, expected_status) in [(token, 200), (old_token, 403)] {
-        let body = json!({"ref": token, "method": "getBalance"}).to_string();
-        wait_until(|| {
-            super::load::post_request(&address, "", "/v1/query", &body)
-                .is_ok_and(|(status, _)| status == expected_status)
-        });
-    }
+    let drain = UndoneDrain::start(|_| {});
+    drain.cluster.run(&["node", "accept-rollback"]);
+    drain.assert_token_is_replaced();
+}
+
+#[test]
+fn a_rollback_changes_no_disk_while_a_drained_node_and_the_cluster_directory_lack_the_latest_secrets() {
+    let drain = UndoneDrain::start(|_| {});
+    let (cluster, client_path) = (&drain.cluster, drain.copy_client_files());
+    let arguments = ["node", "accept-rollback", "--cluster", &client_path];
+    cluster.assert_failure(&arguments, "nothing was changed, because nodes=4 and");
+    cluster.run(&["node", "allow-salvage", "--config", cluster.path.join("nodes/4").to_str().unwrap()]);
+    cluster.assert_failure(&arguments, "nothing was changed, because nodes=4 and");
+    assert!(cluster.run_json(&["status"])["nodes"].as_array().unwrap().iter().all(|node| node["disk"] != "trusted"));
+
+    let drain = drain.restart_with_secrets_of_member();
+    drain.cluster.run(&[&arguments[..], &["--accept-partial"]].concat());
+    drain.assert_token_is_replaced();
+}
+
+#[test]
+fn a_rollback_names_the_remedy_for_a_drained_node_that_lacks_the_operator_credential() {
+    let drain = UndoneDrain::start(|cluster| drop(cluster.run(&["rotate", "operator-credential"])));
+    drain.cluster.assert_failure(&["node", "accept-rollback"], "replace its secrets-ID.json with a copy of a member's");
+    let drain = drain.restart_with_secrets_of_member();
+    drain.cluster.run(&["node", "accept-rollback", "--accept-partial"]);
+    drain.assert_token_is_replaced();
 }
 
 #[test]
