@@ -624,6 +624,7 @@
 - [A drained node fetched each new cluster key](secrets/drained-node-fetches-secrets.md)
 - [A node that was installed again confirmed retired secrets](secrets/empty-disk-confirms-secrets.md)
 - [A container ignored its new secrets, members and permit](secrets/entry-point-ignores-changed-files.md)
+- [With an outdated cluster directory, `accept-rollback` changed two disks and then failed at a drained node](secrets/failed-rollback-changes-disks.md)
 - [A reinstalled cluster accepted its predecessor's tokens as arguments](secrets/foreign-token-in-arguments.md)
 - [The HTTP gateway routed tokens before anything had verified them](secrets/gateway-routes-invalid-tokens.md)
 - [An HTTP watch got stack traces with a retired credential](secrets/http-watch-outlasts-credential.md)
@@ -642,6 +643,7 @@
 - [A restore accepted a key from before its backup](secrets/restore-accepts-older-key.md)
 - [After a restore, `replaceRef` returned the token of a revoked holder](secrets/restore-reissues-token.md)
 - [A default restore revived replaced tokens](secrets/restore-revives-tokens.md)
+- [`accept-rollback` fails while a node runs whose drain `rotate operator-credential` has followed](secrets/rollback-of-drain-after-credential-rotation.md)
 - [`accept-rollback` failed while a node ran whose drain a rotation had followed](secrets/rollback-of-drain-refused-after-rotation.md)
 - [An accepted rollback made revoked references work again](secrets/rollback-undoes-revocations.md)
 - [An accepted rollback revived a replaced token](secrets/rollback-undoes-rotation.md)
