@@ -16,5 +16,10 @@
 
 **Test.** `a_run_that_is_uploaded_after_its_history_has_ended_blocks_no_upload`, which failed before. A variant of the script with a node that was added after the copies passed once.
 
+**A second form.** Another tester, a model, found that a flush defeats this: `open/recent/drain_uploads_abandoned_spool_to_new_archive`. An object ends at a change of history, and a drain or a half-full spool put the abandoned runs
+into that object. Now no run is overdue while the spool has a file of a later history that the uploader has not taken. Each object takes at least one file, so the wait ends within the same flush.
+The cost is that a recovery of the *earlier* history ignores these runs, as it did without a flush. `a_flush_uploads_no_run_as_current_if_the_spool_has_a_later_history` failed before.
+
 **Limits, by reading.** A node that reaches the archive and no peer until its runs are due uploads them under the abandoned history, which still stops the uploads.
+So does a flush before the node has spooled any capture of the new history.
 `timeline turns` reads runs of all histories, so it fails at the abandoned turns, as before.

@@ -501,7 +501,11 @@ impl<'a> Planner<'a> {
         // The replay refuses a cut above the point before a damaged object.
         let last_time =
             self.find_unreplaced_block().map_or(last_time, |&(.., point)| self.times.find_restorable_time(point));
-        bail!("{cause}; the last restorable time is --until {}", format_time(last_time))
+        // Only a replay decodes the blocks of vats.
+        bail!(
+            "{cause}; if no earlier object is damaged, the last restorable time is --until {}",
+            format_time(last_time)
+        )
     }
 
     fn build_manifest(&self, cut: Timestamp, time: Timestamp) -> Manifest {

@@ -22,7 +22,7 @@ use super::{
 };
 
 /// An object takes no further spool file at this size.
-const OBJECT_BYTES: usize = 16 << 20;
+pub(super) const OBJECT_BYTES: usize = 16 << 20;
 /// A leader's upload and its discovery each take up to one interval, and together this much longer.
 const FOLLOWER_MARGIN: Duration = Duration::from_secs(1);
 
@@ -97,9 +97,9 @@ impl<'a> Uploader<'a> {
     /// Returns false if there was nothing to upload.
     async fn upload_object(&mut self, is_flush: bool) -> Result<bool> {
         let (mut index, file_count) = (Index::default(), self.files.len());
-        self.take_new_files(&mut index)?;
+        let has_later_history = self.take_new_files(&mut index)?;
         self.shared.rollback_detector.detect_rollback(&**self.store, self.next_id.node, self.next_id.series).await?;
-        let blocks = self.take_due_blocks(&mut index, is_flush)?;
+        let blocks = self.take_due_blocks(&mut index, is_flush, has_later_history)?;
         let has_object = self.files.len() > file_count || !blocks.is_empty();
         if has_object {
             self.compare_histories(&index, &blocks).await?;
@@ -150,9 +150,9 @@ impl<'a> Uploader<'a> {
         Ok(())
     }
 
-    /// Sets the header and the reports of `index`.
-    fn take_new_files(&mut self, index: &mut Index) -> Result<()> {
-        let (mut new_bytes, mut is_full) = (0, false);
+    /// Sets the header and the reports of `index`. Returns true if it has left a file of a later history for a further object.
+    fn take_new_files(&mut self, index: &mut Index) -> Result<bool> {
+        let (mut new_bytes, mut is_full, mut has_later_history) = (0, false, false);
         let due_time = Instant::now() + self.shared.options.upload_interval * 2 + FOLLOWER_MARGIN;
         for (path, byte_count) in self.shared.spool.list_files()? {
             if self.files.contains_key(&path) {
@@ -174,6 +174,7 @@ impl<'a> Uploader<'a> {
             };
             let is_other_history = spooled.header.history != self.header.history;
             if new_bytes >= OBJECT_BYTES || (new_bytes > 0 && is_other_history) {
+                has_later_history = is_other_history || self.has_other_last_history()?;
                 break;
             }
             new_bytes += byte_count as usize;
@@ -198,11 +199,24 @@ impl<'a> Uploader<'a> {
             self.header.fence = Default::default();
         }
         index.header = CaptureHeader { is_full: is_full || self.reports.is_none(), ..self.header };
-        Ok(())
+        Ok(has_later_history)
     }
 
-    /// Adds the records of the returned blocks to `index`.
-    fn take_due_blocks(&mut self, index: &mut Index, is_flush: bool) -> Result<Vec<u8>> {
+    /// Returns true if the last undamaged spool file has another history than `self.header`.
+    fn has_other_last_history(&self) -> Result<bool> {
+        for (path, _) in self.shared.spool.list_files()?.into_iter().rev() {
+            match SpoolFile::open(&path).and_then(|file| file.read_index()) {
+                Ok(spooled) => return Ok(spooled.header.history != self.header.history),
+                Err(error) if find_system_error(&error).is_some() => return Err(error),
+                Err(_) => {}
+            }
+        }
+        Ok(false)
+    }
+
+    /// Adds the records of the returned blocks to `index`. With `has_later_history` no run is overdue: it may be abandoned, so it
+    /// waits for an object of that history, in which it is not [`Index::is_current`].
+    fn take_due_blocks(&mut self, index: &mut Index, is_flush: bool, has_later_history: bool) -> Result<Vec<u8>> {
         let (mut blocks, progress, now) = (Vec::new(), self.progress.borrow(), Instant::now());
         let is_rolled_back = self.shared.rollback_detector.is_disk_rolled_back();
         // The proof that such a report gives needs the runs.
@@ -212,7 +226,7 @@ impl<'a> Uploader<'a> {
         };
         for (path, file) in &mut self.files {
             file.blocks.retain(|(block, _)| is_rolled_back || !progress.has_entries(block.timeline, &block.span));
-            let is_overdue = (is_flush || now >= file.due_time) && blocks.len() < OBJECT_BYTES;
+            let is_overdue = !has_later_history && (is_flush || now >= file.due_time) && blocks.len() < OBJECT_BYTES;
             let has_space = blocks.len() < 4 * OBJECT_BYTES;
             let mut due_blocks = file
                 .blocks

@@ -416,6 +416,17 @@ fn the_time_that_a_damaged_block_of_the_directory_names_is_restorable() {
 }
 
 #[test]
+#[should_panic(expected = "then cannot use log/2/1/0/3")]
+fn known_issue_the_time_that_a_plan_names_is_restorable_despite_an_earlier_damaged_block() {
+    let mut model = Model::start_with_backup();
+    model.run_for(8000);
+    let archive_path = model.directory.path().join(CLUSTER_ID);
+    flip_last_bit(&archive_path.join("log/2/1/0/3"));
+    fs::remove_file(archive_path.join("log/1/0/0/7")).unwrap();
+    model.expect_failure("log/1/0/0/7 is missing; if no earlier object is damaged, the last restorable time");
+}
+
+#[test]
 fn a_missing_object_before_the_backup_is_an_error() {
     let mut model = Model::start();
     model.run_for(3500);

@@ -131,3 +131,35 @@ fn a_run_that_is_uploaded_after_its_history_has_ended_blocks_no_upload() {
         assert_eq!(results, [(false, 0); 2], "history={history}, is_earlier_run_first={is_earlier_run_first}");
     }
 }
+
+#[test]
+fn a_flush_uploads_no_run_as_current_if_the_spool_has_a_later_history() {
+    // With padding, the first object ends at its size limit, two files before the later history.
+    for padding_bytes in [0, upload::OBJECT_BYTES as u64] {
+        let directory = TempDir::new().unwrap();
+        let path = directory.path();
+        spool_run(path, 1, &[], &["a"]);
+        let (spool, _) = Spool::open(path.join(SPOOL_DIRECTORY), CLUSTER_ID).unwrap();
+        let file = std::fs::File::options().write(true).open(&spool.list_files().unwrap()[0].0).unwrap();
+        file.set_len(file.metadata().unwrap().len() + padding_bytes).unwrap();
+        spool_run(path, 1, &["a"], &["b"]);
+        let header = CaptureHeader { history: HistoryId(2), ..CaptureHeader::default() };
+        let (spool, _) = Spool::open(path.join(SPOOL_DIRECTORY), CLUSTER_ID).unwrap();
+        spool.write_file(&ArchiveCapture { header, ..ArchiveCapture::default() }).unwrap().publish().unwrap();
+        let id = generate_archive_id();
+        run_id_step(path, ArchiveIdStep::Propose(id.clone()));
+        run_id_step(path, ArchiveIdStep::Commit(id));
+
+        // A spool at half of `max_spool_bytes` is flushed from the first object on.
+        let running = Archiver::start(path, Options { max_spool_bytes: 1, ..build_options(path, CLUSTER_ID) }).unwrap();
+        wait_until(|| running.0.get_report().spooled_bytes == 0);
+        stop_archiver(running);
+        let mut reader = TurnReader::new(&Location::Directory(path.join("archive")), TIMELINE, None).unwrap();
+        block_on(reader.read_turns(None, |_, _| Ok(()))).unwrap();
+        assert_eq!(reader.position(), Some(compute_position(&["a", "b"])), "padding_bytes={padding_bytes}");
+
+        spool_run(path, 2, &[], &["x"]);
+        let report = upload_once(path, CLUSTER_ID).get_report();
+        assert_eq!((report.is_failing, report.spooled_bytes), (false, 0), "padding_bytes={padding_bytes}");
+    }
+}

@@ -131,7 +131,10 @@ fn a_gap_in_the_archive_names_the_last_restorable_time() {
     lost_objects.iter().for_each(|path| fs::remove_file(path).unwrap());
     let output = source.cluster.try_run(&source.build_arguments(&["--until=latest", "--verify-only"]));
     let message = String::from_utf8(output.stderr).unwrap();
-    let (_, time) = message.trim_end().split_once("is missing; the last restorable time is --until ").expect(&message);
+    let (_, time) = message
+        .trim_end()
+        .split_once("is missing; if no earlier object is damaged, the last restorable time is --until ")
+        .expect(&message);
     assert_eq!(get_balance(&source.recover(&format!("--until={time}")), &source.account), "3");
 }
 
