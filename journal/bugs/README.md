@@ -80,6 +80,7 @@
 - [A salvage through a returned old node ignored the node that had every commit](backup/salvage-trusts-stale-map.md)
 - [Spares that never started made a salvage impossible](backup/salvage-with-unstarted-spares.md)
 - [The search for partial transactions began in the future after a clock had been ahead](backup/search-starts-at-wrong-time.md)
+- [With two damaged objects, the time that a plan names can fail](backup/second-damaged-object-fails-named-time.md)
 - [A truncated list response of S3 failed a restore at once](backup/truncated-listing-is-not-repeated.md)
 - [A start without the volumes flagged intact disks as rolled back](backup/unmounted-volume-flags-rollback.md)
 - [`restore --until TIME` omitted acknowledged calls after a jump of the hybrid clock](backup/until-extrapolates-across-clock-jump.md)
