@@ -32,12 +32,21 @@ Nine small machines in the simulator, with 100 payments a second and 500 in seco
 So no correction of the permits that we tried was enough. The choice by method was dropped, because it sends the calls of unrelated vats to a busy sequencer.
 Moving calls with hot rows to an older stream as well gained nothing.
 
-**Test.** `tests/wide_payments.rs` (simulator), with two seeds each. The burst ends at 4 s. No real cluster was run.
+**Test.** `tests/wide_payments.rs` (simulator), with two seeds each. The burst ends at 4 s.
 
 | Nodes | Last slow payment before the fix, s | After it | Never committed before | After |
 |---|---|---|---|---|
 | 5 | 8.6, 7.9 | 4.5, 4.3 | 0, 0 | 0, 0 |
 | 24 | 11.0, 11.0, which is the end of the run | 5.7, 4.8 | 7, 1 | 0, 0 |
+
+A tester, which is a model, later ran that load on real processes of 8a25e218, which shared 4 cores. Every payment committed, also with 0.4.0, and all balances were exact.
+
+| Nodes | Last slow payment with 0.4.0, s | With 8a25e218 |
+|---|---|---|
+| 5 | 8.4, 4.4 | 3.7, 3.7 |
+| 24 | 10.8 | 4.9 |
+
+In `bench contention`, refusals ended 0.1 to 1.7 s after the burst in five runs, and 0.6 to 5.4 s in four of 0.4.0. Its target for the p99 was missed in two of the five.
 
 **Cost.** Such a retry adds an execution to the sequencer, and depends on it although it uses none of its objects. If that sequencer is lost, the call's objects stay locked
 until the stream is closed, like those of its other calls.

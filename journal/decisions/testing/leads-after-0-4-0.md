@@ -533,3 +533,280 @@ NOT REACHED
 Undone drains; the search for partial transactions beyond one existing script; elections between two histories of 0.4.0; several shards;
 a task enqueued during a dry run; throughput of the retry streams.
 ```
+
+## The core, on 8a25e218
+
+```text
+Build 8a25e218, 4 cores of a shared machine.
+
+WIDE PAYMENTS ON REAL PROCESSES: the promise held, and this build is clearly better than 0.4.0.
+The burst lasts 3 s. The busiest sequencer is killed 1 s into it and restarts 3 s later. Callers repeat for 10 s.
+
+`vatline bench contention --shape wide-payments --set burst_rate=.. --set retry_seconds=10` (wide_payments_bench.py); no violation in any run.
+"Refusals end" is the last half-second sample with an `overloaded`, in seconds after the burst's end.
+  nodes rates     seed  build  capacity/s  commits/s in burst  refusals end  report's recovery_seconds
+  5     200/1500  9101  new    1275         476                1.7           1.8
+  5     200/1500  9102  new     676         538                1.2           not within the 5 s (commits were back at the base rate after 3 s)
+  5     200/1500  9103  new    1103        1270                0.1           1.4
+  5     200/1500  9104  new    1243         996                0.6           0.5
+  5     200/1500  9102  0.4.0  1083        1366                0.6           0.4 (no dip: the kill probably missed the sequencer)
+  5     200/1500  9103  0.4.0  1086         672                2.7           2.7
+  5     200/1500  9104  0.4.0  1016         715                1.6           2.0
+  24    100/700   9107  new     455         531                0.2           not within the 5 s (target: 1.5 times a p99 of 19 ms)
+  24    100/700   9107  0.4.0   366         162                5.4           not within the 5 s
+So the report's own target (p99 back in 2 s) was missed in 2 of 5 runs of this build.
+The report does not count payments that never commit, so I also ran the load of the simulator's wide_payments.rs (wide_payments_load.py). The burst ends at 4 s.
+  nodes rates    seed  build  payments  never committed  last second with a refusal  last send that took over 1 s  max latency
+  5     150/900  9105  new    4650      0                4                            3.7                           3.1
+  5     150/900  9106  new    4650      0                4                            3.7                           3.1
+  5     150/900  9105  0.4.0  4650      0                9                            8.4                           9.5
+  5     150/900  9106  0.4.0  4650      0                5                            4.4                           4.3
+  24    60/400   9108  new    1980      0                5                            4.9                           4.0
+  24    60/400   9108  0.4.0  1980      0                11                           10.8                          10.8
+All balances were exact. The 24 nodes shared 4 cores.
+
+RAN WITHOUT A FIND
+- harness_cuts_links.py: the cuts work.
+- upgrade_stream_load.py (own checker; it rejected a history with one sale removed): hot events whose seats, events, buyers and ledgers migrate in 12 ways,
+  with kills, pauses, cuts, moves, slow disks, shard changes and idle vats. 5 runs with faults: 27 deploys, 98 faults, 26,000 requests, no wrong answer, repeated migration or crash.
+  A sixth had 188 problems; those shown were timeline_unavailable in a run with kills of all nodes, which the checker did not yet allow. Its seed passed afterwards.
+- history_load.py: 2 runs, 20,000 operations, 53 faults. message_load.py: 11,780 messages, 20 faults. stream_load.py: 42,000 calls, 20 faults and deploys.
+  replay_load.py: 12 rounds, 61,000 operations; its only problems are query_across_deploys_reports_forgotten_generation.
+- c2753b18: 8 kinds of lost majority (hung disks, kills and pauses in a slow election, an empty disk) give timeline_unavailable within 3.2 s to the CLI and HTTP,
+  except calls that may have been proposed. With syncs of 250 and 500 ms and 6 single faults, none of 2,463 requests got a false timeline_unavailable.
+- 9beef6f5: up to 8 restarts with a full spool at 256 MiB kept the log at 84 MiB and the peak at 225 MiB. Both documented remedies work, and all counts were exact.
+- Backups, drains, searches of the record, and deploys that drop a class or a method end while 20 to 50 vats a second are created.
+
+LEADS
+- A call that confirms a failure on a snapshot may get the false method_not_allowed as a stored outcome. A deploy that drops a class may cause the same error. Not tried.
+- Deploying a new field of the buyers halves a hot object's rate while each call meets an outdated buyer (3,662 to 1,684 a second; 1 run).
+- With syncs of 250 ms, 11 of 21 calls that create 10 vats each timed out after 20 s, and the cluster then had 526 timelines for about 160 used ones.
+- With a full spool, 4 to 11 of 12 queries get `overloaded`, although the journal says that they run on the reserve.
+- A batch of a sequencer's upgrades above MAX_PEER_FRAME_BYTES (256 MiB) would be dropped by the transport. 900 upgrades of 200 KB caused elections, but committed.
+- `vatline record OBJECT` takes 8 to 11 s to report a lost majority, and had not answered after 13 s with hung disks on 2 of 5 nodes and a third killed.
+- reproductions/idle_load.py cannot check its restores: it passes the cluster.key of a cluster that it has removed. Its live checks passed.
+
+NOT REACHED: clock skew, old and damaged disks, node add, rolling upgrades, hotfixes and reverts under hot load, the TypeScript client.
+```
+
+## Clients and applications, on 8a25e218
+
+```text
+On 8a25e218, compared with 0.4.0. The client library was always that of 8a25e218.
+
+LEADS (seen once each unless stated)
+1. Not in the changelog: enqueueTask now aborts if replyTo lacks the reply method. 0.4.0 committed the task. tasks.md has the rule.
+2. Not in the changelog: a value nested 100 deep no longer passes in a call with a second object argument ("share the limits" may cover it).
+3. `const old = map.get(k); map.set(k, x); (await old).n++` commits without the abort for a lost change, also with scan. 0.4.0 aborts. pinned_reads.rs does not track that copy.
+4. A job that leaves a map read unawaited across its own write can commit another serial order than on 0.4.0, or abort where 0.4.0 committed (about 0.4% and 0.6% of random programs).
+   None did if each read is awaited at once. The changelog has only "An earlier set could overwrite a later one".
+5. `note(sell(n))` aborts if a refusal and a sale both push to one log, unlike in 0.4.0. It is close to the known fallback issue.
+6. Deploys that both releases accept although a type changes: the key of Record<`x_${string}`, V> or of an index signature; Record<string, number> to { price?: number };
+   the type argument of a generic class that is inferred (create(Box, [1])) or passed through a generic function; the bounds of a Counter that a method creates, or that the constructor assigns with Object.assign.
+7. Moving `this.c = new Counter(0, { max })` from the constructor into a method needs --accept-change, unlike in 0.4.0. So does a new method of a class that a mapped type such as Data<Class> filters out.
+8. From a round trip of 1 s on, followRecord and findRecordEnd of Node.js never succeed (see the note of distant_client_reports_outage_of_healthy_cluster).
+9. By reading: a proxy that refuses the body of /v1/watches with its own 413 (nginx: 1 MB) is taken for an outage, and stops the established watches until the new ones time out.
+10. By reading: any call whose result takes longer than its timeout on the link is in the situation of worker_on_slow_link_never_runs_a_task, if the caller repeats it as documented.
+
+RAN WITHOUT A FURTHER FIND
+- 182 hand-written methods (copies of entries, races, counters, tasks, indexes, arguments) on both releases.
+- About 95,000 random concurrent programs on maps, fields, counters and tryCall against a model of all serial orders. Other wrong commits only had bounded counters, as known and as in 0.4.0.
+- 17,900 random programs on copies of one entry, on both releases. The shortest differences are documented or known.
+- About 150 sequences of deploys, each on 0.4.0, on the new release, and across an upgrade with finalize. No deploy of unchanged source was refused.
+- The tests of 4 examples of 0.4.0 with the new binary.
+- 638 values through both TypeScript clients, 40 of them also as arguments of watches.
+- Uploads of 0.5 to 3 MB and deploys at 0.3 to 2 Mbit/s, also through a buffering proxy. Moves, a restart and a kill with round trips of 200 to 450 ms.
+- 2 runs of 70 s behind nginx 1.22 (HTTP/1.0 and 1.1, gzip, repeated POSTs, replaced 504s) with 5 nodes: 12,078 calls of Node.js and browser clients, workers, cancellations, 21 watches, an index,
+  48 jobs, a follower, 4 migrations and 23 kills, pauses and cuts. The checker rejected a removed call. Its only other report was a `failed` outcome without `unknown` after cancelTask, which tasks.md allows.
+
+NOT REACHED
+Chromium (the browser client ran in Node.js), HTTPS, the Rust client as a library (only through the command), watches across a restore, the library of 0.4.0, `vatline dev`, `import`.
+```
+
+## The operator's tools, on 8a25e218
+
+```text
+Build 8a25e218.
+
+LEADS
+- A node that alone has stored a pending CloseCluster id may close the opened cluster again when it returns
+  (directory/src/closing.rs). By reading only. In one attempt the cluster stayed open.
+- After a second rollback, the returning node's own uploads may fail for ever (compare_histories, by reading).
+- After shard changes and kills, `--until latest` reported "a gap" for 1 to 6 s in 3 of 24 runs, with a recent named time. In two the gap
+  closed; the third ended first. A loss of all nodes in that time makes it an error instead of a recovery.
+- After a rollback undoes `rotate token root --revoke-stored`, root.token is revoked until that command is repeated.
+- A 0.4.0 node that has missed the finalization can answer `status`, and shows all other nodes as unreachable.
+- `archive init` needs all nodes, so after `accept-rollback --without` no new archive can start until that node returns or is drained.
+  Just after such a return it failed twice with "shard=N.1 is not running".
+- With VATLINE_SHARDS=3, shard_change_beside_diverged_replica_loses_leaders.py failed once with leaderless_count=1 and failed_count=0,
+  during 388 moves. Probably a momentary election. Not repeated.
+- Nodes of 0.4.0 do not found a cluster from the new `cluster init`. No page promises that.
+
+RAN WITHOUT A FIND (both checkers rejected a corrupted record)
+- upgrade_load.py from each of 0.1.0 to 0.4.0: about 5,000 calls each. rolling_upgrade_load.py: 1 run.
+- feature_load.py (tasks, jobs, indexes, idle vats, shards, archive): 4 runs with upgrade, way back and finalization, with migrations,
+  rotations, replacements and copies; 5 runs with 300 verified and 25 restored intermediate states of the archive.
+- rollback_load.py: 24 runs with undone adds, drains, shard changes and finalizations; 29 with an interrupted command and reused node ids;
+  38 with abandoned nodes running (10 more were refused with the documented "no leader" error); 10 after upgrades from 0.1.0 to 0.3.0
+  (8 more lacked the `archive init` of the script).
+- The unchanged source of the repository's applications, deployed again after each upgrade: 324 from 0.4.0, about 790 from 0.1.0 to 0.3.0.
+  The 6 refusals were the documented ones for enums.
+- run_mixed.py (both releases, chosen at each restart): history_load, message_load and replay_load, 1 run each.
+- 22 existing rollback, salvage and recovery scripts with 3 shards (one had no trigger; the failures are named above or are finds);
+  2 salvages with shards; call, job and assigned ids across an upgrade; installed restores with shards and restarts.
+
+NOT REACHED
+S3; slow links (the kernel has no netem); stream_load in a mixed cluster; client libraries of earlier releases; record followers across
+a rollback; thousands of vats; Helm.
+```
+
+## After the fixes to steps, entry copies and slow links
+
+```text
+Tested: binary 0f063d65, npm packages of 5901507a (they include c259e6ab). Compared with 8a25e218 and 0.4.0.
+
+Leads (seen once, no script)
+- 22ac7b20 newly aborts these, which 8a25e218 and 0.4.0 commit. All need two reads of one array and an unread last.push(7):
+  set(k, [...first, 8]) and then other.set(o, [...last]), other.set(o, { last }) or `return last`; set(k, [...first, 8, 7]); set(k, [...first, 7].sort(descending)).
+- A hotfix that puts a step back which the active deploy has deleted runs it again (also in 8a25e218).
+- The Rust client has the logic of slow_first_handshake_hides_outage (not run).
+- A redeploy of 100 subclasses whose base has 1,000 step statements takes 3.9 s instead of 0.5 s. The plan runs on a node's worker thread.
+- The CLI itself overflows its stack at 60,000 operands (also 8a25e218).
+- A worker on a slow link still downloads its claims twice (19.3 MB for 9.6 MB).
+
+Without a find
+- 152 forms of reading an array after push or unshift: the same results as 8a25e218, and no crash.
+- 2,500 random programs of map reads and writes in 1 or 2 jobs: 13 differ from both sequential orders, each with an unawaited reading helper, which
+  may run in any order. 4 newly abort, and 0.4.0 aborts those too.
+- 41 programs with p-map and p-limit at 3 concurrencies: the same results on all three binaries.
+- 23 sequences of deploys over queues of 0.4.0 (facets, subclasses with migrate, 3,000 tasks, 48 MB of tasks, downgrade). Their 3 --revert steps had a usage error, so revert was not tested there.
+- 34 unchanged redeploys of a migrate that 0.4.0 had deployed; 13 hotfixes and reverts, apart from the cases above.
+- An idle client exits at once under 9 faults. A follower on slow links finishes, also with a killed or paused node. Workers finish 48 large tasks, with both clients.
+
+Not reached: colliding method names of ccdaa095 (read only), the Rust client, a real browser, loads under random faults.
+```
+
+## After the time of entries, and the fix to backfills
+
+```text
+Build 0f063d65, compared with 8a25e218 and 0.4.0.
+
+LEADS
+- The command of 0.4.0 aborts with a panic (SIGABRT) on an archive that continues past the finalization, where it worked with 8a25e218.
+  CHANGELOG.md says that it cannot read it. Times some seconds before the finalization still work; those within its last upload interval were not tried.
+- One run with a step of 60 s (5 nodes, shards, one kill) had calls up to 0.26 s after TIME. Probably the documented jump, or the deferred turn.
+- By reading: the Rust follower waits 10 s in verify_cursor if its cursor is valid and a rollback has discarded only the end of its backlog.
+
+RAN WITHOUT A FURTHER FIND (both checkers rejected a corrupted record)
+- until_load.py: 13 runs, about 250 recoveries at times around kills, moves, pauses and partitions, with calls on two vats, hot objects, large
+  transactions (also of 2 MB), shards, 5 nodes, steps of one clock by 5 and 60 s, and upgrades from 0.4.0 with finalization. None was partial or refused.
+  Calls were missing only after a clock step and a kill of all nodes.
+- rolling_upgrade_load.py with shards, the way back and --later 0.3: 1 run, 75 verified recoveries and 21 states.
+- backfill_load.py: 4 runs, 20 backfills, about 5,700 objects, half of them in new vats, with partitions, pauses, kills, moves, idle vats, shards and
+  mixed releases. Each became stable within 9 s, and each object had run each step once.
+- Followers over HTTP and in Node.js: 61 expired vats, idle and during moves; each gave record_expired, and the follower continued.
+  Node.js with a backlog across an accepted rollback: 3 valid cursors continued exactly, and 1 with discarded turns got invalid_request.
+
+NOT REACHED
+The Rust follower with a lasting backlog (only through HTTP); followers with an archive; steps of all clocks at once; slow disks; S3;
+a restore or a salvage during a backfill.
+```
+
+## After the fixes to admission and the allocator
+
+```text
+Build b96fee70, 4 shared cores.
+
+RAN WITHOUT A FIND
+- 748fd1a9 (backfill_load.py): direct, nested and calling migrations, 1 to 6 vats. Calls at 10/s were never refused (8a25e218 refused 185 of 192 in the nested case).
+  3 runs with 14 kills and pauses: 110,000 numbered messages arrived once and in order, and each backfill ended. That checker was not tested on a corrupted record.
+  With calls that overload slow handlers, the backfill does about 1 object/s against about 20 on 8a25e218. That is the documented cost.
+- b0dd820d (overload_load.py): wide and narrow floods of 2,500 and 5,000 HTTP clients. Both are refused, latencies are like those of 8a25e218, and no call is refused 1 s after the load.
+  quiet_vat_refused_for_neighbor_permits passed (0 of 183).
+- f2f36232: no crash. Nodes start with 8 shards and budgets from 256 MiB to 1 PiB; 255 MiB and 8 EB are refused cleanly. Loads with faults at 256 MiB with 2, 3, 4 and 64 shards.
+  CPU for 30,000 calls/s at 256 MiB: 915 against 889 ticks (one run each).
+- 4631396d (query_load.py; its checker reports a wrong expected sum): 4 runs, 97 deploys, 33 faults, about 7,000 queries, 6,500 watch values. No wrong sum, stale value or false error, and all watches converged.
+  The original script passes with one clock off by -30, +30 and +3 s (4 runs). replay_load.py: 4 rounds, 29,000 operations, 17 faults (it drew no deploy).
+
+LEADS
+- The new snapshot of 4631396d keeps its horizons (snapshot.rs clear_reads), so its timestamp comes from the root's clock. If another leader's clock jumps ahead during the query, it may read the old generation again. By reading only.
+- hotfix_keeps_failure_of_earlier_migration for a message handler (a dead letter after the hotfix), and for a query whose migration writes other objects. A plain query passes.
+- A narrow flow now counts as quiet up to about 0.8 times the arrivals of a wide one, so it might queue without refusal. My client could not show that.
+- A Furlong burst at 256 MiB and 2 shards had a VmHWM of 268 to 302 MiB. 8a25e218 and 0.4.0 had 264 to 277. That includes mapped files; I did not separate them.
+- With 64 shards on saturated cores, 3 cuts and a pause, 53 queries and 6 calls got timeline_unavailable. Not compared with an earlier build.
+
+NOT REACHED: mixed-version clusters, power loss, slow disks, changes of the shard count, deploys that drop a class under queries.
+```
+
+## After the fixes to the archive and to rollbacks of drains
+
+```text
+Build 65148820, compared with 8a25e218 and 0.4.0.
+
+LEADS
+- 3 times a recovery succeeded for 2.5 s after the "last restorable time" that a damaged object had named (once with one object, twice with three).
+  Not analyzed. In 3 runs with one damaged object, no time was earlier than one of 8a25e218 that works.
+- A spool at half of max_spool_bytes, or a `timeline turns` that needs the archive, should trigger drain_uploads_abandoned_spool_to_new_archive too.
+  half_full_spool_load.py and record_read_uploads_abandoned_spool.py did not reach those conditions.
+- By reading: `accept-rollback --without 3` with an outdated cluster directory never readmits node 3, which would accept replaced tokens on its return.
+
+RAN WITHOUT A FURTHER FIND
+- damage_load.py: 9 runs with migrations, kills, pauses, outages and shards. About 200 verifications of intact archives (latest, times around
+  deploys, --before-deploy), 3,700 of damaged ones, and 92 restores, each whole and with all calls up to its time. The checker rejected shifted counts.
+- spool_load.py: 11 runs (added nodes, idle vats, shards, two rollbacks, kills just after the return, a start without peers).
+- kept_location_load.py: 5 runs, 25 pairs of backup and archive across a rollback, checked by eye. Each had one history, or failed with a time
+  that works, or had no upload after the backup.
+- rollback_load.py: seeds 34, 36 and 44 with --archive 1, and 2 runs with drains and a key rotation, one of them interrupted.
+- drain_rotation_load.py with the latest cluster directory: two drained nodes with shards, with a token or the cluster key, and copies of killed nodes.
+
+NOT REACHED
+S3; missing (as opposed to damaged) objects; clock steps; mixed releases; `rotate certificates` (known).
+```
+
+## After the fix to recoveries in an outage
+
+```text
+Build 30298663, compared with 65148820 (before c83c030f), 0f063d65, 8a25e218 and 0.4.0.
+
+LEADS
+- Planning is quadratic in the early returns of one migrate (reachability.clone()): 5,000 took 8.5 s, and the next deploy over 12 s. Larger ones were not tried, to spare shared memory.
+- The deploy command itself aborts with a stack overflow, without a source position, on 60,000 operands or 40,000 nested conditionals. The nodes stay up.
+- With a hybrid clock that is ahead, a TIME just after a restart had 0.6 s of later calls (once, 5 nodes; 65148820 had more).
+- By reading: the last header of a node that never returns keeps steady_clock high after an outage, for every later TIME of that backup.
+
+RAN WITHOUT A FURTHER FIND (scenario_load.py rejected a corrupted record, and showed missing calls with 65148820 as the restorer)
+- scenario_load.py: 15 runs, about 160 recoveries by 30298663, to times in outages. 1, 3 and 5 nodes, shards, failovers, partitions, moves, an unavailable archive, short checkpoints,
+  cluster version 1, steps of one or all clocks; calls on 1, 2 and 5 vats, hot objects, large calls and deploys. None was partial, refused or missing a call.
+- until_load.py: 9 runs, 190 recoveries under load, with steps of 5 and 60 s. None was partial, refused or missing a call. Later calls, up to 57 ms, fit the documented calls in progress.
+- deploy_forms.py: 14 forms of long or deep source, with up to 30,000 terms. No node crashed. The two chains of helpers were refused for their condition, at 1,000 and 15 levels.
+- deploy_steps.py: 21 pairs of steps (ok_clear has an invalid first step).
+
+NOT REACHED
+S3, slow disks, messages and timers around TIME, hotfixes and reverts, long sources in the formats of releases before 0.4.0.
+```
+
+## After the fixes to upgrades in streams
+
+```text
+Build 30298663. The loads are exploratory, and need reproductions/ in PYTHONPATH.
+
+FIND: large_refusal_of_incomplete_prediction (also with --oversized), a regression of 827ea310.
+
+RAN WITHOUT A FIND
+- failed_upgrade_stream_load.py: an earlier tester's load, plus failing migrations with local and remote effects, a hotfix after each deploy, and calls that follow 14 or 30 references.
+  12 runs, 63 deploys with hotfixes, 44,000 requests, 184 faults; 3 of the runs had nodes of 0.4.0. No wrong answer, repeated migration, lost call or crash.
+  Its checker rejected a history with one sale removed, and reported the bug of 30298663 on build 8a25e218.
+- an earlier tester's upgrade_stream_load.py: 5,209 requests, 17 faults. stream_load.py: 20,663 calls.
+- 46cf863c: 4,400 sales a second with 1% failing migrations, also in runs of 10 or 60 consecutive seats. 827ea310: its script keeps 2,400 to 3,000 of 4,550.
+- A scan page above 20 MiB after 40 references gets limit_exceeded as before (sequencer_scans_without_limit.py).
+- 0bcb1d82: an earlier tester's full_spool_load.py, 3 runs, 19 restarts: exact counts, peaks within the budget, and no timeline_unavailable. Up to half of the queries and outcome requests timed out after some restarts (not compared with other builds).
+- 61d281f0: 30 of 30 creations committed with syncs of 600, 700 and 800 ms. With 500 ms, a kill and a pause, 795 requests had no timeline_unavailable; 23 creations timed out after 20 s.
+
+LEADS (one run each)
+- 827ea310 moves reads of uncached objects to the sequencer's protocol thread: 29 blocking reads instead of 1, and other calls of 0.7 s instead of 0.2 s, with reads of 5 ms (sequencer_reads_cold_list.py).
+- With 300 consecutive failing seats, sales fall from 4,560 to 14 to 570 a second; 0.4.0 falls to 480 to 670 (RUN_LENGTH=300 consecutive_failing_upgrades_slow_hot_object.py).
+- Without faults, calls that follow 30 references or sell many seats took up to 46 s across 12 quick deploys. With 6 deploys: 22 s, and 30 s on both 8a25e218 and 0.4.0.
+- With syncs of 800 ms and the whole cluster on one core, 5 of 30 creations timed out after 30 s.
+
+NOT REACHED: reverts, finalization under this load, 6de753fa's own script, the record of a sequencer's failed upgrades, abandoned spares with backups.
+```
