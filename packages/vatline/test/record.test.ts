@@ -175,18 +175,20 @@ test("a follower does not request a page again while its connection is receiving
     if (delayMs === 60_000) readTimeouts.push(callback);
     return setRealTimeout(callback, delayMs);
   });
-  let [readCount, concurrentReadCount] = [0, undefined as Promise<number> | undefined];
+  let [readCount, expiredCount, concurrentReadCount] = [0, 0, undefined as Promise<number> | undefined];
   context.mock.method(Connection.prototype, "exchange", async function (this: Connection, body: Buffer) {
     const isFirstRead = body.includes('"read":') && ++readCount === 1;
     const response = await exchange.call(this, body);
     if (isFirstRead) {
       (this.firstHop ?? this).receivedByteCount += 1 << 20;
+      expiredCount = readTimeouts.length;
       for (const expireRead of readTimeouts.splice(0)) expireRead();
       await (concurrentReadCount = sleep(10).then(() => readCount));
     }
     return response;
   });
   await client.followRecord({ cursor, timelines: [1] }).next();
+  assert.ok(expiredCount > 0, "the read has no timer with delayMs=60000");
   assert.equal(await concurrentReadCount, 1);
 });
 

@@ -260,9 +260,14 @@ impl Model {
     }
 }
 
+/// Returns each seed below `seed_count` with both values of [`Model::has_entry_times`].
+fn list_cases(seed_count: u64) -> impl Iterator<Item = (u64, bool)> {
+    (0..seed_count).flat_map(|seed| [(seed, false), (seed, true)])
+}
+
 /// The hybrid clock jumps, and node 3 restarts with an outdated hybrid clock or a wrong wall clock.
-fn run_with_clock_faults(rng: &mut Random) -> Model {
-    let mut model = Model::start();
+fn run_with_clock_faults(rng: &mut Random, has_entry_times: bool) -> Model {
+    let mut model = Model { has_entry_times, ..Model::start() };
     model.offset_ms = rng.draw(0..2) * HOUR_MS;
     model.run_for(2500);
     model.take_backup();
@@ -287,9 +292,10 @@ fn run_with_clock_faults(rng: &mut Random) -> Model {
 
 #[test]
 fn an_intact_archive_has_the_transfers_of_every_time_despite_clock_jumps() {
-    for seed in 0..20 {
+    for (seed, has_entry_times) in list_cases(20) {
+        println!("seed={seed}, has_entry_times={has_entry_times}");
         let mut rng = Random::new(seed);
-        let model = run_with_clock_faults(&mut rng);
+        let model = run_with_clock_faults(&mut rng, has_entry_times);
         let (last_time, _) = model.recover(RecoveryTarget::Latest).unwrap();
         assert!(last_time >= convert_ms(model.time_ms - INTERVAL_MS - 1), "seed={seed}");
         for _ in 0..15 {
@@ -314,9 +320,10 @@ fn a_waiting_call_does_not_move_the_cut_of_steady_clocks() {
 #[test]
 fn a_damaged_archive_is_whole_up_to_its_time_or_names_a_restorable_one() {
     let mut error_count = 0;
-    for seed in 0..60 {
+    for (seed, has_entry_times) in list_cases(60) {
+        println!("seed={seed}, has_entry_times={has_entry_times}");
         let mut rng = Random::new(seed);
-        let model = run_with_clock_faults(&mut rng);
+        let model = run_with_clock_faults(&mut rng, has_entry_times);
         let path = &model.paths[rng.draw(0..model.paths.len() as u64) as usize];
         let mut bytes = fs::read(path).unwrap();
         let offset = rng.draw(0..bytes.len() as u64) as usize;
@@ -336,7 +343,7 @@ fn a_damaged_archive_is_whole_up_to_its_time_or_names_a_restorable_one() {
             }
         }
     }
-    assert!(error_count > 20, "error_count={error_count}");
+    assert!(error_count > 40, "error_count={error_count}");
 }
 
 /// Changes a bit of the last block of the object, or undoes that.

@@ -136,8 +136,9 @@ fn the_shards_of_one_node_do_not_outvote_the_clocks_of_two_others() {
 
 #[test]
 fn random_clock_steps_omit_no_transfer_of_a_time_with_correct_clocks() {
-    for seed in 0..30 {
-        let (mut rng, mut model, mut times_ms) = (Random::new(seed), Model::start_with_backup(), Vec::new());
+    for (seed, has_entry_times) in list_cases(30) {
+        let (mut rng, mut times_ms) = (Random::new(seed), Vec::new());
+        let mut model = Model { has_entry_times, ..Model::start_with_backup() };
         for _ in 0..3 {
             let error_ms = [3000, 20_000, HOUR_MS as i64][rng.draw(0..3) as usize] * [1, -1][rng.draw(0..2) as usize];
             model.run_with_clock_error(rng.draw(1000..5000), error_ms);
@@ -146,7 +147,7 @@ fn random_clock_steps_omit_no_transfer_of_a_time_with_correct_clocks() {
         }
         model.run_for(2000);
         for time_ms in times_ms {
-            println!("seed={seed}, time_ms={time_ms}");
+            println!("seed={seed}, has_entry_times={has_entry_times}, time_ms={time_ms}");
             model.recover(RecoveryTarget::Time(convert_ms(time_ms))).unwrap();
         }
     }
