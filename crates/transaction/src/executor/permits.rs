@@ -111,22 +111,13 @@ impl Executor {
 
     /// Like [`Self::acquire_leaders`], before the fetches of the incomplete execution in `workspace`.
     ///
-    /// It does not wait for a leader from which it would only prefetch, and drops that prefetch instead. A call that
-    /// would leave its stream for fetches from the stream's sequencer is submitted instead, because the sequencer has those rows.
+    /// It does not wait for a leader from which it would only prefetch, and drops that prefetch instead.
     pub(super) fn acquire_fetches(
         &mut self,
         context: &mut Context,
         transaction: Box<Transaction>,
         workspace: &mut Workspace,
     ) -> Option<Box<Transaction>> {
-        // A stale copy of a hot row can start a search that never catches up with the stream, such as that for a free item.
-        if transaction.reads.incomplete_count >= context.services.settings.max_inline_rounds
-            && let Some(sequencer) = self.find_sequencer(context, &transaction, workspace)
-            && workspace.needs.blocking_timeline == Some(sequencer)
-        {
-            self.submit_prediction(context, transaction, std::mem::take(workspace));
-            return None;
-        }
         let timelines = workspace.list_timelines().into_iter().chain(workspace.needs.iter_timelines(true));
         let mut transaction = self.acquire_leaders(context, transaction, timelines)?;
         let (needs, get_resource) = (&mut workspace.needs, transaction.get_leader_resource());

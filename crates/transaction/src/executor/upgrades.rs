@@ -67,31 +67,26 @@ impl Executor {
         workspace: Workspace,
         mut arguments: Vec<Bytes>,
     ) {
-        let Some(sequencer) = self.find_sequencer(context, &requester, &workspace) else {
+        let Some(sequencer) = self.find_upgrading_sequencer(context, &requester, &workspace) else {
             return self.commit_upgrades(context, requester, &workspace, arguments);
         };
         arguments
             .retain(|arguments| find_upgraded_object(arguments).is_some_and(|object| object.timeline != sequencer));
         if arguments.is_empty() {
-            // No commit corrects the copy of a hot row, so each later prediction would upgrade it again.
-            for (address, row) in workspace.list_inputs().iter().filter(|(address, _)| address.timeline == sequencer) {
-                let footprint = workspace.get_row_footprint(address).expect("an input has a footprint");
-                self.hot_hints.update_copy(address, &footprint.apply(row));
-            }
-            self.submit_prediction(context, requester, workspace)
+            self.submit_prediction(context, requester, workspace, sequencer)
         } else {
             self.commit_upgrades(context, requester, &workspace, arguments)
         }
     }
 
     /// Returns the sequencer of the stream that `requester` can join with the execution in `workspace`.
-    pub(super) fn find_sequencer(
+    fn find_upgrading_sequencer(
         &self,
         context: &mut Context,
         requester: &Transaction,
         workspace: &Workspace,
     ) -> Option<TimelineId> {
-        // On the rows of a sequencer's refusal, the root must do what the sequencer could not.
+        // The rows of a sequencer's refusal show only the outdated objects that it could not upgrade.
         let is_streamable = requester.can_join_stream()
             && !requester.reads.is_uncovered
             && requester.reads.snapshot_read.is_none()
@@ -106,16 +101,22 @@ impl Executor {
         (workspace.check_limits().is_ok() && workspace.list_timelines().iter().all(is_healthy)).then_some(sequencer)
     }
 
-    /// Joins the stream with an execution that is incomplete or has upgraded objects in memory. It must commit in no other way.
-    pub(super) fn submit_prediction(
+    /// Joins the stream with an execution that has upgraded objects of `sequencer` in memory. It must commit in no other way.
+    fn submit_prediction(
         &mut self,
         context: &mut Context,
         mut transaction: Box<Transaction>,
         mut workspace: Workspace,
+        sequencer: TimelineId,
     ) {
         workspace.read_large_rows();
         workspace.remove_duplicate_scans();
         let inputs = workspace.list_inputs();
+        // No commit corrects the copy of a hot row, so each later prediction would upgrade it again.
+        for (address, row) in inputs.iter().filter(|(address, _)| address.timeline == sequencer) {
+            let footprint = workspace.get_row_footprint(address).expect("an input has a footprint");
+            self.hot_hints.update_copy(address, &footprint.apply(row));
+        }
         let (invocation, verdict) = (transaction.invocation.clone(), Ok(Bytes::from_static(ENCODED_UNDEFINED)));
         let Call { claim, idempotency_key, .. } = transaction.expect_call();
         claim.record_verdict(context.host.engine, &mut workspace, &invocation, idempotency_key, &verdict);
