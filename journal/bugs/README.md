@@ -260,7 +260,7 @@
 - [A paused leader committed a call with earlier code after `deploy` had returned](deploys/paused-leader-commits-earlier-code.md)
 - [A deploy changed the meaning of a pending timer, or removed its method](deploys/pending-message-misread.md)
 - [Deploying the unchanged source changed a migration that 0.1.0 left pending](deploys/pending-migration-of-first-release.md)
-- [After a deploy, predictions searched behind their stream, and their calls committed alone](deploys/prediction-searches-behind-its-stream.md)
+- [After a deploy, predictions search behind their stream, and their calls commit alone](deploys/prediction-searches-behind-its-stream.md)
 - [A property changed to another enum of its field](deploys/property-changes-to-sibling-enum.md)
 - [A query that spanned two deploys got a false `method_not_allowed`](deploys/query-keeps-rows-across-deploys.md)
 - [A query failed with an exception that its object's `migrate` throws in no transaction](deploys/query-trusts-upgrade-in-memory.md)
