@@ -90,13 +90,14 @@ impl Interval {
             let turn_time = entry.turns().map(|turn| turn.get_time()).max();
             (entry, turn_time, find_prepared_time(entry))
         }));
-        // This entry, and thus each that follows it, was committed after `time`.
-        let first_later_index = entries
-            .iter()
-            .position(|&(entry, turn_time, prepared_time)| {
-                turn_time.max(prepared_time).max(entry.get_time()) > Some(time)
-            })
-            .unwrap_or(entries.len());
+        // An entry with a later time was committed after `time`, and so were those that follow it, unless the clocks were then set back.
+        // A prepare that arrived by `time` can be the only sign of that step, so it ends such a sequence.
+        let mut is_later = false;
+        let later_flags = Vec::from_iter(entries.iter().map(|&(entry, turn_time, prepared_time)| {
+            let has_later_time = turn_time.max(prepared_time).max(entry.get_time()) > Some(time);
+            is_later = has_later_time || (is_later && prepared_time.is_none());
+            is_later
+        }));
         let (mut required_clock, mut term) = (Timestamp(0), None);
         // Both bound the clock that the entry's leader had at `time`. The second is too exact to stand in for other leaders.
         let (mut leader_clock, mut commit_clock) = (Timestamp(u64::MAX), Timestamp(u64::MAX));
@@ -118,7 +119,7 @@ impl Interval {
             let arrival_time = turn_time.max(prepared_time);
             leader_clock = leader_clock.min(find_clock_at_time(arrival_time));
             commit_clock = commit_clock.min(leader_clock).min(find_clock_at_time(entry.get_time()));
-            if index < first_later_index && clock <= commit_clock && (prepared_time.is_some() || turn_time.is_none()) {
+            if !later_flags[index] && clock <= commit_clock && (prepared_time.is_some() || turn_time.is_none()) {
                 add_undated_entry(entry.term, UndatedEntry::Undecided { clock, arrival_time });
             }
             let is_before_time = clock <= earliest_clock || (steady_clock < clock && clock <= latest_clock);

@@ -105,3 +105,47 @@ fn a_later_prepare_of_a_failed_leader_does_not_move_the_cut() {
         );
     }
 }
+
+#[test]
+fn a_step_back_before_an_outage_omits_no_call() {
+    for has_entry_times in [false, true] {
+        for (step_ms, outage_ms) in [(60_000, 3000), (5000, 3000), (2000, 10_000)] {
+            let mut model = Model { has_entry_times, ..Model::start_with_backup() };
+            model.run_for(2450);
+            (model.clock_error_ms, model.offset_ms) = (step_ms as i64, step_ms);
+            let (first_turn, _) = model.decide_transfer();
+            model.log_turn(first_turn);
+            model.clock_error_ms = 0;
+            model.time_ms += 100;
+            let (second_turn, decision_clock) = model.decide_transfer();
+            let acknowledgement_ms = model.time_ms;
+            model.restart_all_nodes(outage_ms);
+            model.term += 1;
+            model.log_turn(second_turn);
+            model.run_for(3000);
+            for time_ms in [0, 10, outage_ms / 2, outage_ms].map(|delay_ms| acknowledgement_ms + delay_ms) {
+                assert!(
+                    model.plan_cut(time_ms) >= decision_clock,
+                    "has_entry_times={has_entry_times}, step_ms={step_ms}, time_ms={time_ms}"
+                );
+            }
+        }
+    }
+}
+
+#[test]
+fn known_issue_a_step_back_between_the_last_uploads_and_an_outage_omits_a_call() {
+    let mut model = Model { has_entry_times: true, ..Model::start_with_backup() };
+    model.run_for(2450);
+    (model.clock_error_ms, model.offset_ms) = (60_000, 60_000);
+    (1..=3).for_each(|node| model.upload_object(node, |_| {}));
+    model.clock_error_ms = 0;
+    model.time_ms += 100;
+    let (turn, decision_clock) = model.decide_transfer();
+    let time_ms = model.time_ms + 10;
+    model.restart_all_nodes(3000);
+    model.term += 1;
+    model.log_turn(turn);
+    model.run_for(3000);
+    assert!(model.plan_cut(time_ms) < decision_clock, "the known issue is gone at time_ms={time_ms}");
+}
