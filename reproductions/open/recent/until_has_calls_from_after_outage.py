@@ -5,7 +5,6 @@
 """
 import asyncio
 import datetime
-import time
 from pathlib import Path
 
 from harness import ACCOUNTS_SOURCE, IS_CONTROL, WORK_DIRECTORY, create_cluster, restore_cluster, run_script
