@@ -87,7 +87,9 @@
 - [A later start with a clock that was behind moved `restore --until TIME`, or made it fail](backup/until-follows-later-wrong-clock.md)
 - [After a change of leader, `restore --until TIME` had calls that began after TIME](backup/until-has-later-calls-after-leader-change.md)
 - [After a leader's failure, `restore --until TIME` had calls that began after TIME](backup/until-has-later-calls-after-leader-failure.md)
+- [`restore --until TIME` with a time in an outage has calls from after the restart (open)](backup/until-has-later-calls-after-outage.md)
 - [After an outage, `restore --until TIME` omitted an acknowledged call](backup/until-omits-call-after-outage.md)
+- [After a step back and an outage, `restore --until TIME` omitted an acknowledged call](backup/until-omits-call-after-step-back.md)
 - [`restore --until TIME` stopped where all clocks had been ahead, and went on where they had been behind](backup/until-stops-at-clock-step.md)
 
 ## clients
