@@ -565,7 +565,7 @@ The test on 9 nodes keeps its five seeds and uses their mean, 14.06. Frames, ent
 | The median of 5 passes, in samples of those 60 runs | 65% | 44% | 16% | 1% |
 | The mean of 30 passes | 99% | 49% | 1% | 0% |
 
-## From a3b7223a to 534fc5e7
+## From a3b7223a to 991794c7
 
 A model that had written none of the changes read the changed and the new tests, and ran those with figures below, on four shared cores.
 
@@ -574,6 +574,7 @@ A model that had written none of the changes read the changed and the new tests,
 | `backlog_of_queries_is_bounded_…` | A backlog of 14,000 to 28,000, or one that lasts a further second, on two of five seeds. It was relaxed after its own seed had failed, and two seeds use both allowances. The miss is a known issue | The backlogs are 3,681 to 17,546. Without permits for queries they are 21,049 to 39,118, all seeds miss the original limits, and the test fails |
 | `each_kind_keeps_80_percent_…`, `check_and_sale_…` | As in the last review | Each now has an expected failure. That of the p99 shows only that one seed misses, as does that of the backlog |
 | The tests of repeated steps in `plans/steps.rs`, against their form of b86a6d43 | A repeated `console.log`, which a new step may now share | They repeat a write instead, with the same conditions and refusals |
+| `call_whose_prediction_searches_…` | A call that leaves its stream, since its fix was reverted | It is an expected failure, which still checks the commit and its effects |
 | `upgrade_load.py` | Faults of a confirmed migration, a deploy or a backup before `upgrade finalize` | It now finalizes directly after the upgrade |
 
 | Other tests | Verdict |
@@ -587,5 +588,5 @@ A model that had written none of the changes read the changed and the new tests,
 | `known-issues.txt` | CI no longer runs seven scripts of fixed bugs, and one of those is deleted. Their replacements were not compared with them |
 
 Every new test has an assertion. That of a follower whose connection is receiving would have passed with another `READ_TIMEOUT_MS`, and now requires that it has expired a timer.
-The new tests of both clients, of uploads and of an undone drain use real time, and each passed at least 20 runs.
-`reproductions/run --known-issues` fails if it skips most scripts. The seven of its 14 that have no flag suffice.
+The new tests of both clients, of uploads and of an undone drain use real time, and each passed at least 20 runs. The two of a drained node without secrets had only 8.
+`reproductions/run --known-issues` fails if it skips most scripts. Seven of its 16 have no flag, so one intermittent script must show its bug. Five did in a run of CI.
