@@ -473,6 +473,7 @@
 
 - [One cut link stopped the creation of vats, and got a healthy node declared dead](network/cut-link-to-directory-leader.md)
 - [Datagrams kept dead TCP connections alive](network/dead-tcp-connection.md)
+- [A follower counts as lost for up to 3 s after its cut has ended (open)](network/healed-follower-counts-as-lost.md)
 - [A hot leader kept its timeline while a partition spread around it](network/hub-hides-cut-links.md)
 - [Hosts with only IPv6 addresses formed no cluster](network/ipv6-host-names.md)
 - [A late IPv6 name or a half-closed connection got no answer](network/listeners-miss-ordinary-clients.md)

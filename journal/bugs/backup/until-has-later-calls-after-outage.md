@@ -19,3 +19,4 @@ below that bound for as long as the outage had lasted at TIME.
 A time in each entry of the directory would settle it, and changes the stored format.
 
 **Workaround.** Name a time just after the start of the outage, when the bound has not yet grown. With 10 ms after it, the script had no later call in 2 of 2 runs.
+Another tester's load, which killed all nodes twice, once had calls from 3.5 s after such a time, and did not repeat that in three runs. So the cause above may be incomplete.

@@ -18,3 +18,5 @@ It asks for each selected vat by its id.
 ## Test
 
 `a_job_skips_no_vat_when_abandoned_spares_return_during_a_selection` of `script/tests/engine/jobs.rs`, which failed without the fix.
+
+A deploy before `upgrade finalize` keeps the jobs of 0.4.0, with this bug. The script showed it again in that state, and now finalizes first.

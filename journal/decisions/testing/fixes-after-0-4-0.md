@@ -1,8 +1,8 @@
 # The state of the fixes after 0.4.0
 
-Testers, which are models, had shown 212 bugs of 0.4.0 with a script each. The scripts of 208 have passed, four of them as the replacements in `reproductions/replaced/`. All of them last ran together on 1399420a, when 202 passed; a sample of 109 ran after the defaults changed.
-Further testers tried 0.4.0 and then each group of fixes, and left [leads](leads-after-0-4-0.md). They found 35 bugs before 945662b2, 45 up to 6d5aa8e8, and 39 since. Nine of those are open. About half were regressions of the fixes.
-A passing script does not end its kind: [the known issues](../../../docs/known-issues.md#others) list what each fix leaves, mostly without a test.
+Testers, which are models, had shown 212 bugs of 0.4.0 with a script each. [Another entry](defects-of-0-4-0.md) lists their 51 kinds. On 991794c7 all of those scripts pass, three of them as the replacements in `reproductions/replaced/`.
+Further testers tried 0.4.0 and then each group of fixes, and left [leads](leads-after-0-4-0.md). They found 35 bugs before 945662b2, 45 up to 6d5aa8e8, 39 up to 8a25e218, and 39 since. About half were regressions of the fixes.
+That rate has not fallen, so more bugs remain than [the known issues](../../../docs/known-issues.md) list. Recoveries to a time, rollbacks, the checks of `migrate` and upgrades in streams gave the most.
 
 ## What the fixes cost
 
@@ -37,22 +37,37 @@ The elections are transfers by which busy nodes spread their load: `elections_to
 The latter had 50 to 205 elections with 0.4.0 and 140 to 181 since, so the factor of two did not recur; the 12 cores of the table were not repeated. The rules for shedding are unchanged.
 The busiest node that shed reported 42,000 to 60,000 row writes a second with 0.4.0, and 68,000 to 78,000 since. From 60,000 on a node sheds every 4 s instead of every 60 s, which probably explains the table.
 
+The last sitting was on an idle machine. 0df2cd83 differs from the final code by a revert in streams, and by changes to recoveries.
+
+| Runs 1, 2, 3 | 47dcc6f5 | 0df2cd83 |
+|---|---|---|
+| Purchase p50, ms | 14.3, 12.1, 12.2 | 14.0, 13.3, 14.6 |
+| Purchase p99, ms | 766, 19.6, 19.3 | 25.1, 25.6, 26.9 |
+| Query p99, ms | 635, 21.4, 21.2 | 29.0, 28.5, 33.1 |
+| Logged bytes for each transaction | 1,765, 1,795, 1,795 | 2,043, 2,047, 2,045 |
+| CPU seconds of the whole run | 179, 182, 186 | 192, 188, 194 |
+| Elections | 434, 287, 339 | 858, 807, 1,058 |
+
+The first run again followed the builds. Apart from it, the purchase p99 has risen by about a third. Which fix causes that is not traced.
+
 ## Open scripts
 
-| Script | State |
-|---|---|
-| `check_through_two_packages_oversells` | Not attempted: each further relay that the check followed has aborted correct programs |
-| `spread_of_earlier_copy_loses_change` | The form with an array remains. Detecting it would abort the correct `set(key, [...first, last.pop()])` |
-| `raised_condition_repeats_step`, `step_in_override_is_unchecked` | Not attempted, apart from the refusal's text, which now says to delete the finished steps |
-| `subclass_overrides_private_method_of_queue` | Not attempted. It is a regression of deploying the classes of 0.4.0 before the finalization |
-| `deploy_removes_reply_of_earlier_task` | Not attempted. The planner could give a queue's class a conversion that lists the changed reply methods, and the dry run would check the entries without `reservationTimer` |
-| `until_has_later_calls_after_leader_failure` | Not attempted. It needs commit times in the log's entries |
-| `timer_fires_early_after_correction_on_two_nodes` | Not attempted. Two clocks that have always differed do not show which is right |
-| `shard_count_change_exhausts_memory` | The gateway's routes and the block cache remain. By reading, the library's cache can be neither resized nor cleared, and boxing the routes' search state would save only 9 MiB |
-| `accept_rollback_activates_all_idle_vats` | Reinstated vats become idle sooner. The script, with 120,000 vats, has not run since |
-| `messages_of_migration_refuse_senders` | Not attempted. One upgrade can exceed the limit by itself, so the backfill's messages must not take the credit of calls, must wait for half of the limit, and need a credit of their own |
-| `quiet_vat_refused_for_neighbor_permits` | One call of about 80 was refused in 1 of 3 runs. That is not traced |
-| `hot_object_stays_slow_with_short_timeouts` | [Two causes](../../bugs/streams/repeat-loses-its-locks.md) are fixed. On a busy machine it then passed, failed and missed its trigger once each |
+Those of `reproductions/known-issues.txt` that are not [limits of any protocol](remaining-exceptions.md), all in `open/recent/`:
+
+| Script | Has 0.4.0 it? | What was tried |
+|---|---|---|
+| `until_has_calls_from_after_outage` | No | [Four rules on paper](../../bugs/backup/until-has-later-calls-after-outage.md), each of which could omit a call or would not help. Its cause fixed a missing call, which was worse |
+| `raised_condition_repeats_step_in_other_forms` | Yes | No single rule avoids false refusals |
+| `new_step_with_same_write_back_is_refused` | No | Nothing. It is a false refusal of that check, with a confirmation as its remedy |
+| `mixed_cluster_deploy_removes_reply` | Yes | Nothing: a leader of 0.4.0 ignores the check |
+| `rollback_of_drain_fails_after_credential_rotation` | No | The error now names a manual remedy |
+| `second_damaged_object_makes_named_time_fail` | Not run | Nothing: each refusal would have to replay the archive |
+| `hot_object_collapses_when_call_skips_sold_items` | Without a deploy | [A fix](../../bugs/deploys/prediction-searches-behind-its-stream.md) exceeded the memory budget, and was reverted |
+| `hot_object_stays_slow_with_short_timeouts` | No | [Two causes](../../bugs/streams/repeat-loses-its-locks.md) are fixed, and the rest is not traced |
+| `healed_follower_counts_as_lost` | Yes | Nothing: the final record found it |
+| `timer_fires_early_after_correction_on_two_nodes` | Not run | [A rule](../../bugs/replication/timer-early-after-correction-of-two-clocks.md) that passes it delays correct timers |
+
+Three further scripts pass only because the changelog now lists their change: `shared_argument_joins_two_fields`, `stored_property_hides_new_getter` and `write_with_removed_property_aborts`.
 
 ## Fixed only in part
 
@@ -64,21 +79,40 @@ The busiest node that shed reported 42,000 to 60,000 row writes a second with 0.
 | Earlier code after a deploy | For an unreachable leader it relies on a lease, so `guarantees.md` has that exception to "no safety property depends on clocks" |
 | The record's `clock` | It needs calls to be further apart than their clocks differ. No commit wait was built or measured |
 | Secrets | The record shows the numbered ids of the client libraries |
-| Hot purchases | [Wide payments](../../bugs/admission/wide-payments-collapse.md) are fixed in the simulator, by a change of routing instead of permits; no real cluster has run them. The backlog after a fault is smaller, and `strict_fault_tests` still fails |
-| Upgrades in streams | A `migrate` that uses another vat probably still slows a hot object that selects its objects |
+| Hot purchases | [Wide payments](../../bugs/admission/wide-payments-collapse.md) are fixed, by a change of routing instead of permits. The backlog after a fault is smaller, and `strict_fault_tests` still fails in some runs |
+| Upgrades in streams | A `migrate` that uses another vat still slows a hot object that selects its objects |
 | The chart | It refuses more pods than zones instead of spreading them |
 | The manual | Each example is checked or listed as exempt. `cargo`, Helm, the simulator and `vatline-faults` are exempt |
 | A salvage of earlier code with later timers | Its script no longer reaches its trigger, which is no pass |
 
-## Checks that are still to do
+## Final checks
 
-- No tester has tried the fixes to upgrades in streams, slow elections, the full spool, foreign removals, or the second fixes to races, entry copies and derived types.
+No source of the product has changed since 991794c7, which these used unless a row names another commit. They shared 32 cores.
+
+| Check | Result |
+|---|---|
+| A tester's record of clients | 110 of 114 runs passed, with 681,658 calls, 991 kills, stops and pauses, and 504 cuts, of which 501 dropped packets. None had a lost commit, a partial transaction, a wrong read or a crash. One had later calls in a recovery, and three had false `timeline_unavailable`. [Its notes](leads-after-0-4-0.md#the-final-record) list the promises that it did not check |
+| 100,000 seeds from 950000000 | No failure |
+| 3,000 seeds each with `--shards`, `--domains`, `--live-queries` and `--two-old-copies`, and 1,000 with `--migrations` | No failure |
+| 1,000 seeds from 960000000 with `--effects` | **Four failed `Progress`.** Seeds 34, 817 and 906 of those pass with a further wait of 60 s, in which their jobs deliver messages. In seed 375, with an outbox of a few messages, deliveries stop for good. The same four fail on 8a25e218 |
+| The testers' 399 scripts, without those of `scale/` | 383 pass. 12 are listed as obsolete, 3 have replacements, and `volume_group_change_stops_majority` is a known issue. Their variants did not run |
+| The six of `scale/` | Not run |
+| The 175 scripts of `reproductions/` | 159 pass, and 13 are known issues. The replacement of `job_skips_vat_when_spare_returns` [lacked a finalization](../../bugs/runtime/job-skips-vats-after-spare-returns.md). With one it passed 3 of 3. `query_shows_later_turn_without_earlier` missed its trigger, and passed in a rerun. `salvage_of_older_code_blocks_timers` has no trigger |
+| `upgrade_load.py` from 0.1.0 to 0.4.0, and `rolling_upgrade_load.py` | No problem, with about 30,000 calls for each release |
+| The README's two commands in a fresh clone | `scripts/demo.sh` passed |
+| `mutations/run`, on 8a25e218 | All 31 seeded bugs are caught |
+| [A review of the changed tests](changed-tests.md) | Four are weaker, above all the one for a backlog of queries |
+
+The testers' scripts ran through `reproductions/query_lists.py`, which adds the lists of queries. Two also needed `--include-cluster-key`, because their harness passes the key of another cluster.
+
+## What was not checked
+
+- No tester has tried 52f7d549 (uploads), 9a23ffaf (versions of secrets), 582318fd and 6b372e3b (recoveries), the unused credit of a backfill, or the clients' last two corrections, apart from the final record.
 - These tests were not seen failing: the built-in classes before the finalization, the confirmation of a queue's type, the record's search on slow disks, the undone drain alone, two commands for query lists, the repeated rollback, the symbolic link, and the query that starts no transaction.
-- The 31 seeded bugs were caught by one binary with a switch for each. The script `mutations/run` itself has not run.
-- About 3,000 fresh seeds have run, and not 100,000. `scripts/demo.sh` passed with a prebuilt binary, without its own build.
-- `handlers_starve_sending_calls` and `inbox_backlog_exhausts_memory`, which are scripts of earlier releases, failed on a busy machine, also with 6d5aa8e8. They need a run on an idle one.
-- On saturated or withheld cores, five fault tests of CI failed their checks of availability or liveness, and none of safety. Their clusters refused half of the calls as `overloaded`. No earlier commit ran beside them.
+- Only scripts cover the time of a large transaction's entry, the bytes of a sequencer's upgrades, and `accept-rollback` with very many idle vats.
+- 20 rows of the known issues have no test.
 - `memory::a_query_over_many_vats_is_served_gradually` and `large_messages_of_many_vats_for_one_are_all_handled` each failed once at a load average of 80 or more, and their messages were not kept.
-- The Node.js test "a follower does not continue its backlog after a rollback" failed in one of two concurrent runs on saturated cores. It got `record_expired` for the turns 1002 to 1069, instead of `invalid_request`. That gap is not traced.
+- `inbox_backlog_exhausts_memory` peaked at 517 MiB of 512 in one run, and at 505 in the final one.
 - A dropped design for slow elections left one call unanswered for 128 s in `stream_keeps_its_mirror_on_slow_disks`. That may be a latent bug.
-- Several reports, node values, and fields of bundles, manifests and secrets are written at any cluster version. A real downgrade after a rollback passed with 506da43f.
+- One run with clock steps of 60 s logged "abandoning a thread whose execution ignores its CPU limit". That is not traced.
+- Several reports, node values, and fields of bundles, manifests and secrets are written at any cluster version. The rolling upgrade's way back passes with them.

@@ -810,3 +810,33 @@ LEADS (one run each)
 
 NOT REACHED: reverts, finalization under this load, 6de753fa's own script, the record of a sequencer's failed upgrades, abandoned spares with backups.
 ```
+
+## The final record
+
+```text
+Build 991794c7, on six shared cores at a load average of about 60.
+
+THE 4 RUNS THAT FAILED
+- scenario-7107: 2 of 10 recoveries had later calls. The hybrid clock was ahead, and all nodes were killed twice: the known until_has_calls_from_after_outage, a listed regression.
+  It repeats in 3 of 3 runs, and passes in 2 of 2 with --lead 0. 0.4.0 instead lacks acknowledged calls in all 10 recoveries of that seed.
+  NEW, SEEN ONCE (0 of those 3 repeats): a TIME 2 ms after the last acknowledgement, at the start of the outage, had 8 calls from 2.0 to 3.5 s later.
+  backup.md:134-135 bounds them by the outage's length at TIME, and that page and known-issues.md give such a TIME as the remedy.
+  Command: scenario_load.py --seed 7107 --rounds 5 --events none,failover,restart_all,backup
+- seats-7041, 7049, 7072: 128 calls got 409 timeline_unavailable under single faults that were 0.3 to 2 s apart. All their data checks passed.
+  Those runs logged no fault times. One traced repeat had the pattern of healed_follower_counts_as_lost, and 2 runs with faults 2.5 s apart passed, so that cause is likely but not proven.
+
+CUTS: each had its own nft counter. 501 of 504 full, partial and one-way cuts, and all 44 loss or protocol rules, dropped node or client packets.
+The other 3 were in runs with overlapping faults. harness_cuts_links.py and its control pass.
+
+CHECKERS that rejected a corrupted record: payment (7 corruptions in each run), history (4), idle, stream, replay, seats, message (a changed count), query (a changed sum), until, feature, backup.
+Not tested that way: scenario, burst, lost_nodes, salvage, and the checks that operator_load adds to backup_load.
+
+CHECKED (ids of the testers' lists of promises; those with several clauses often only in part)
+B1-B8 B13; G2-G6 G8 G10-G12 G15 G17 G19 G29 G38 G40 G46 G48 G49 G53; A4 A11 A15-A19 A27-A29 A31 A33 A41 A42 A45 A48;
+C3 C6 C7 C11 C14-C16 C24 C25 C29 C31 C32 (Node.js and HTTP); O12-O14 O16 O19 O23; S14. G7, G13 and B6 only loosely (mode steady, 5 runs). G9 only with drifting clocks and one step.
+
+NOT CHECKED
+Power loss and disk errors (G1 G31 G32), memory limits and most of overload (G20-G25 G34-G36), scale and latency targets (B10 B12 B14 B15 G58), failure domains,
+24-hour expiry, revocation and the other security promises (B9, S), accepted rollbacks, upgrades from earlier releases, reverts, deploy checks, the sandbox and tools,
+the browser client, the Rust client as a library, the console, S3, containers.
+```
