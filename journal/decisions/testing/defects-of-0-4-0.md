@@ -1,6 +1,6 @@
 # The 51 kinds of defects of 0.4.0
 
-Testers, which are models, grouped the bugs of 47dcc6f5 into D1 to D51. **Fixed** means that every script of the kind passes, and its link has the cause and the tests.
+Testers, which are models, grouped the bugs of 47dcc6f5 into D1 to D51. **Fixed** means that every script of the kind, or its replacement, passes, and its link has the cause and the tests.
 The last column names what stays open nearby, which [the known issues](../../../docs/known-issues.md) list. [The state of the fixes](fixes-after-0-4-0.md) has their measured cost together, and the final checks.
 
 ## Lost data

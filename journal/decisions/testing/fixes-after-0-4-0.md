@@ -96,10 +96,10 @@ No source of the product has changed since 991794c7, which these used unless a r
 | 3,000 seeds each with `--shards`, `--domains`, `--live-queries` and `--two-old-copies`, and 1,000 with `--migrations` | No failure |
 | 1,000 seeds from 960000000 with `--effects` | **Four failed `Progress`.** Seeds 34, 817 and 906 of those pass with a further wait of 60 s, in which their jobs deliver messages. In seed 375, with an outbox of a few messages, deliveries stop for good. The same four fail on 8a25e218 |
 | The testers' 399 scripts, without those of `scale/` | 383 pass. 12 are listed as obsolete, 3 have replacements, and `volume_group_change_stops_majority` is a known issue. Their variants did not run |
-| The six of `scale/` | Not run |
+| The six of `scale/` | Five pass, on an idle machine. `overload_starves_hot_object` is a known issue: in its overload, 3.8 and 7.7% of the hot purchases were served, and about half of the other calls. 0.4.0 served 3.4% |
 | The 175 scripts of `reproductions/` | 159 pass, and 13 are known issues. The replacement of `job_skips_vat_when_spare_returns` [lacked a finalization](../../bugs/runtime/job-skips-vats-after-spare-returns.md). With one it passed 3 of 3. `query_shows_later_turn_without_earlier` missed its trigger, and passed in a rerun. `salvage_of_older_code_blocks_timers` has no trigger |
 | `upgrade_load.py` from 0.1.0 to 0.4.0, and `rolling_upgrade_load.py` | No problem, with about 30,000 calls for each release |
-| The README's two commands in a fresh clone | `scripts/demo.sh` passed |
+| The README's two commands in a fresh clone | Both passed, `scripts/test.sh` within `.ci/run`, which took 23 minutes |
 | `mutations/run`, on 8a25e218 | All 31 seeded bugs are caught |
 | [A review of the changed tests](changed-tests.md) | Four are weaker, above all the one for a backlog of queries |
 
