@@ -17,7 +17,7 @@ use vatline_client::{CallOptions, Client, ClientConfig, Error, Failure, Timeline
 use crate::{
     cluster::deploy_sources,
     metrics::fetch_traffic,
-    schedule::{ANSWER_TIMEOUT, Reply, Request, ScheduleRunner, ScheduledRequest, Traffic},
+    schedule::{ANSWER_TIMEOUT, Fault, Reply, Request, ScheduleRunner, ScheduledRequest, Traffic},
 };
 
 /// Requests that are due are sent at most this often. The wait counts as latency.
@@ -87,8 +87,8 @@ impl ScheduleRunner for ClientRunner {
         runtime.block_on(fetch_traffic(client))
     }
 
-    fn schedule_outage(&mut self, _: TimelineId, _: Range<Duration>) -> Result<()> {
-        bail!("a shape with has_outage=true runs only in the simulator")
+    fn schedule_fault(&mut self, _: Fault, _: TimelineId, _: Range<Duration>) -> Result<()> {
+        bail!("a shape with has_outage or leader_fault runs only in the simulator")
     }
 }
 

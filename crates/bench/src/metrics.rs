@@ -120,6 +120,8 @@ pub async fn fetch_traffic(client: &Client) -> anyhow::Result<Traffic> {
     Ok(Traffic {
         frame_count: sum_counter("/server/peer_frames_sent_total"),
         entry_count: sum_counter("/replication/entries_proposed_total"),
+        attempt_count: sum_counter("/transactions/attempts_total"),
+        execution_count: sum_counter("/transactions/executions_total"),
     })
 }
 

@@ -3,6 +3,7 @@
 use std::{ops::Range, time::Duration};
 
 use anyhow::{Context, Result};
+use serde::{Deserialize, Serialize};
 use vatline_client::{ErrorCode, Failure, TimelineId, Token, Value};
 
 use crate::{
@@ -50,6 +51,23 @@ pub struct Traffic {
     pub frame_count: u64,
     /// Proposed log entries.
     pub entry_count: u64,
+    pub attempt_count: u64,
+    pub execution_count: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum LeaderFault {
+    Kill,
+    Pause,
+}
+
+/// A fault, relative to one timeline.
+#[derive(Clone, Copy, Debug)]
+pub enum Fault {
+    /// Two nodes without a replica of it are down.
+    Outage,
+    Leader(LeaderFault),
 }
 
 pub trait ScheduleRunner {
@@ -61,8 +79,8 @@ pub trait ScheduleRunner {
 
     fn count_traffic(&mut self) -> Result<Traffic>;
 
-    /// Keeps two nodes without a replica of `timeline` down during `period` of the next schedule.
-    fn schedule_outage(&mut self, timeline: TimelineId, period: Range<Duration>) -> Result<()>;
+    /// Injects `fault` for `period` of the next schedule.
+    fn schedule_fault(&mut self, fault: Fault, timeline: TimelineId, period: Range<Duration>) -> Result<()>;
 
     /// Returns the results of requests that are not measured and must succeed.
     fn run_requests(&mut self, requests: Vec<Request>) -> Result<Vec<Value>> {

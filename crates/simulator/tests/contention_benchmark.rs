@@ -48,3 +48,29 @@ fn calls_of_a_hot_target_with_serial_numbers_as_keys_stay_in_the_stream() {
         "streamed_count={streamed_count} of about 2,400 calls, background_count={background_count}"
     );
 }
+
+/// Runs `shape` with few rows on 5 slow nodes. Without `burst_assignments`, it has only the steady load.
+fn run_ledger(seed: u64, shape: ShapeName, burst_assignments: &[&str]) -> Report {
+    let assignments = ["rate=60", "row_count=2000", "query_rate=10"].iter().chain(burst_assignments);
+    let assignments = assignments.map(|&assignment| assignment.into()).collect();
+    let options = Options { shape: Some(shape), assignments, duration: 3, no_burst: burst_assignments.is_empty() };
+    let costs = ProcessorCosts::for_large_machine(50);
+    let mut runner = ApplicationCluster::new(seed, ClusterOptions::new(5)).with_processors(costs);
+    let report = run_benchmark(&mut runner, seed, &options).unwrap();
+    assert!(report.violation_count == 0 && report.steady.committed_per_second > 0.0, "{report}");
+    report
+}
+
+#[test]
+fn ledgers_have_no_violations_with_queries_and_a_leader_fault_in_their_burst() {
+    let runs = [
+        (ShapeName::Tpcc, "leader_fault=kill"),
+        (ShapeName::Transfers, "leader_fault=pause"),
+        (ShapeName::SeatSale, "leader_fault=pause"),
+        (ShapeName::ItemSale, "leader_fault=kill"),
+    ];
+    vatline_simulator::measure_seeds(0..4, |seed| {
+        let (shape, fault) = runs[seed as usize];
+        run_ledger(seed, shape, &[fault]);
+    });
+}

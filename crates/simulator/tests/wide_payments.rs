@@ -20,7 +20,12 @@ const HOT_ACCOUNT_COUNT: usize = 4;
 const SOURCE: &str = r#"
 import { Persistent, create, type Ref } from "vatline";
 export class Account extends Persistent {
+  static queries = ["getBalance", "sumBalances"];
   balance = 0;
+  getBalance() { return this.balance; }
+  async sumBalances(accounts: Ref<Account>[]) {
+    return (await Promise.all(accounts.map((account) => account.getBalance()))).reduce((sum, balance) => sum + balance);
+  }
   addAmount(amount: number) { return this.balance += amount; }
   createAccounts(count: number) { return Promise.all(Array.from({ length: count }, () => create(Account, []))); }
   async pay(payees: Ref<Account>[]) {
@@ -38,10 +43,11 @@ fn parse_tokens(values: &[Value]) -> Vec<Token> {
     values.iter().map(|value| value.as_token().unwrap()).collect()
 }
 
-/// The leader of the hottest account is killed in the burst, and restarts 3 s later.
+/// The leader of the hottest account is killed in the burst, and restarts 3 s later. Every `query_interval`th payment is
+/// accompanied by a query of its payer and the hot accounts.
 ///
 /// Returns the number of payments that never commit, and the send time of the last one that takes over 1 s.
-fn run_burst(seed: u64, node_count: u32) -> Result<(usize, Duration)> {
+fn run_burst(seed: u64, node_count: u32, query_interval: Option<usize>) -> Result<(usize, Duration)> {
     let mut runner =
         ApplicationCluster::new(seed, ClusterOptions::new(node_count)).with_processors(ProcessorCosts::SMALL_MACHINE);
     let root = runner.deploy_sources(&[("app.ts", SOURCE)])?;
@@ -57,7 +63,7 @@ fn run_burst(seed: u64, node_count: u32) -> Result<(usize, Duration)> {
         (0..).zip(RATES).flat_map(|(second, rate)| (0..rate).map(move |index| SECOND * second + SECOND * index / rate)),
     );
     let mut expected_balances = [0; HOT_ACCOUNT_COUNT];
-    let mut requests = send_times.iter().map(|&send_time| {
+    let requests = send_times.iter().enumerate().flat_map(|(index, &send_time)| {
         let width = rng.random_range(10..=40);
         let mut payees = Vec::from_iter(vats.choose_multiple(rng, width).map(|vat| *vat.choose(rng).unwrap()));
         let payer = payees.pop().unwrap();
@@ -65,12 +71,17 @@ fn run_burst(seed: u64, node_count: u32) -> Result<(usize, Duration)> {
             payees.push(hot_accounts[rank]);
             expected_balances[rank] += 1;
         }
-        let request = Request::call(payer, "pay", [Value::from_iter(payees)]);
-        ScheduledRequest { send_time, retry_timeout: 10 * SECOND, request }
+        let audited = hot_accounts.iter().copied().chain([payer]);
+        let query = query_interval.filter(|&interval| index.is_multiple_of(interval));
+        let query = query.map(|_| Request::query(payer, "sumBalances", [Value::from_iter(audited)]));
+        let requests = [Request::call(payer, "pay", [Value::from_iter(payees)])].into_iter().chain(query);
+        requests.map(move |request| ScheduledRequest { send_time, retry_timeout: 10 * SECOND, request })
     });
+    let requests = Vec::from_iter(requests);
+    let send_times = Vec::from_iter(requests.iter().map(|request| request.send_time));
     let leader = runner.get_leader(hot_accounts[0].reference.timeline);
     runner.schedule_crashes(vec![leader], 2 * SECOND..5 * SECOND);
-    let replies = runner.run_schedule(&mut requests)?;
+    let replies = runner.run_schedule(&mut requests.into_iter())?;
 
     let failure_count = replies.iter().filter(|reply| reply.result.is_err()).count();
     if failure_count == 0 {
@@ -81,9 +92,10 @@ fn run_burst(seed: u64, node_count: u32) -> Result<(usize, Duration)> {
     Ok((failure_count, last_slow.map_or(Duration::ZERO, |(_, send_time)| send_time)))
 }
 
-fn check_recovery(node_count: u32, recovery_time: Duration) {
+fn check_recovery(node_count: u32, query_interval: Option<usize>, recovery_time: Duration) {
     let deadline = BURST_END + recovery_time;
-    let results = measure_seeds(1..3, |seed| run_burst(seed, node_count).unwrap());
+    let results = measure_seeds(1..3, |seed| run_burst(seed, node_count, query_interval).unwrap());
+    println!("results={results:?}");
     assert!(
         results.iter().all(|&(failure_count, last_slow_time)| failure_count == 0 && last_slow_time < deadline),
         "expected no failure, and no slow payment from deadline={deadline:?}: results={results:?}"
@@ -92,10 +104,20 @@ fn check_recovery(node_count: u32, recovery_time: Duration) {
 
 #[test]
 fn backlog_of_a_burst_with_a_killed_leader_ends_within_3_s_on_5_nodes() {
-    check_recovery(5, 3 * SECOND);
+    check_recovery(5, None, 3 * SECOND);
 }
 
 #[test]
 fn backlog_of_a_burst_with_a_killed_leader_ends_within_5_s_on_24_nodes() {
-    check_recovery(24, 5 * SECOND);
+    check_recovery(24, None, 5 * SECOND);
+}
+
+#[test]
+fn backlog_of_a_burst_with_queries_of_the_hot_accounts_ends_within_3_s_on_5_nodes() {
+    check_recovery(5, Some(10), 3 * SECOND);
+}
+
+#[test]
+fn backlog_of_a_burst_with_queries_of_the_hot_accounts_ends_within_5_s_on_24_nodes() {
+    check_recovery(24, Some(10), 5 * SECOND);
 }

@@ -61,6 +61,7 @@ impl<'a> DataSet<'a> {
             Operation::SetStock { product, version, stock } => {
                 Request::call(self.products[product], "setStock", [version.into(), stock.into()])
             }
+            Operation::Ledger(_) => unreachable!("operation={operation:?} is not of the shop"),
         }
     }
 

@@ -1,8 +1,8 @@
 //! Computes latencies and rates from the records of a phase, which are ordered by send time.
 
-use std::{ops::Range, time::Duration};
+use std::{collections::BTreeMap, ops::Range, time::Duration};
 
-use super::history::{Operation, Outcome, Record};
+use super::history::{Outcome, Record};
 
 const SECOND: Duration = Duration::from_secs(1);
 const RECOVERY_RESOLUTION: Duration = Duration::from_millis(100);
@@ -10,7 +10,7 @@ const RECOVERY_RESOLUTION: Duration = Duration::from_millis(100);
 const RECOVERY_TOLERANCE: f64 = 1.5;
 
 pub fn is_order(record: &&Record) -> bool {
-    matches!(record.operation, Operation::Order(_))
+    record.operation.get_call_kind().is_some()
 }
 
 /// Returns the orders whose send time is in `period`.
@@ -38,6 +38,21 @@ fn list_commit_times(records: &[Record], period: &Range<Duration>) -> Vec<Durati
 /// Returns the orders per second whose commit was acknowledged in `period`.
 pub fn compute_commit_rate(records: &[Record], period: &Range<Duration>) -> f64 {
     list_commit_times(records, period).len() as f64 / (period.end - period.start).as_secs_f64()
+}
+
+/// Returns the lowest committed fraction among the kinds of orders in `period`, as a percentage of that of all orders.
+pub fn compute_min_share_percent(records: &[Record], period: Range<Duration>) -> f64 {
+    let mut counts = BTreeMap::<_, [f64; 2]>::new();
+    for record in select_orders(records, period) {
+        for kind in [None, record.operation.get_call_kind()] {
+            let [commit_count, total_count] = counts.entry(kind).or_default();
+            (*commit_count, *total_count) =
+                (*commit_count + f64::from(record.get_result().is_some()), *total_count + 1.0);
+        }
+    }
+    let mut fractions = counts.values().map(|[commit_count, total_count]| commit_count / total_count);
+    let overall_fraction = fractions.next().unwrap_or_default().max(f64::MIN_POSITIVE);
+    100.0 * fractions.fold(1.0, f64::min) / overall_fraction
 }
 
 /// Returns the longest part of `period` in which no order's commit was acknowledged.

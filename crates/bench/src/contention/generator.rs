@@ -55,16 +55,18 @@ impl<'a> Generator<'a> {
     /// Returns the operations of `segment`, in no particular order.
     pub fn draw_operations(&mut self, segment: &Segment) -> Vec<(Duration, Operation)> {
         let (shape, Segment { period, rate, products, .. }) = (self.shape, segment);
-        let orders: Vec<_> =
-            self.draw_arrivals(period, *rate).into_iter().map(|time| (time, self.draw_order(products))).collect();
+        let orders: Vec<_> = draw_arrivals(&mut self.random, period, *rate)
+            .into_iter()
+            .map(|time| (time, self.draw_order(products)))
+            .collect();
         let mut operations = Vec::new();
         if !products.is_empty() {
-            for time in self.draw_arrivals(period, shape.query_rate) {
+            for time in draw_arrivals(&mut self.random, period, shape.query_rate) {
                 let earlier_orders = &orders[..orders.partition_point(|(send_time, _)| *send_time <= time)];
                 operations.extend(earlier_orders.last().map(|(_, order)| (time, self.create_query(order))));
             }
             for (vats, is_timeline_hot) in [(products, true), (&QUIET_VATS, false)] {
-                for time in self.draw_arrivals(period, TURN_RATE) {
+                for time in draw_arrivals(&mut self.random, period, TURN_RATE) {
                     operations.push((time, Operation::Turn { account: self.draw_account(vats), is_timeline_hot }));
                 }
             }
@@ -76,7 +78,7 @@ impl<'a> Generator<'a> {
 
     fn add_rare_writes(&mut self, segment: &Segment, operations: &mut Vec<(Duration, Operation)>) {
         let (shape, Segment { period, rate, products, sell_out_rate }) = (self.shape, segment);
-        for time in self.draw_arrivals(period, rate * shape.writer_fraction) {
+        for time in draw_arrivals(&mut self.random, period, rate * shape.writer_fraction) {
             operations.push((time, Operation::RaisePrice { account: self.draw_account(&ACCOUNT_VATS) }));
         }
         for time in list_periodic_times(period, shape.shared_write_rate) {
@@ -130,16 +132,6 @@ impl<'a> Generator<'a> {
         }
     }
 
-    /// Returns the times of a Poisson process with `rate` arrivals per second.
-    fn draw_arrivals(&mut self, period: &Range<Duration>, rate: f64) -> Vec<Duration> {
-        let mut seconds = 0.0;
-        let offsets = std::iter::repeat_with(|| {
-            seconds += self.random.sample::<f64, _>(Exp1) / rate;
-            seconds
-        });
-        list_times_within(period, offsets)
-    }
-
     fn draw_account(&mut self, vats: &Range<usize>) -> usize {
         self.random.random_range(vats.start * self.shape.accounts_per_vat..vats.end * self.shape.accounts_per_vat)
     }
@@ -152,6 +144,16 @@ impl<'a> Generator<'a> {
         self.last_id += 1;
         self.last_id
     }
+}
+
+/// Returns the times of a Poisson process with `rate` arrivals per second.
+pub fn draw_arrivals(random: &mut SmallRng, period: &Range<Duration>, rate: f64) -> Vec<Duration> {
+    let mut seconds = 0.0;
+    let offsets = std::iter::repeat_with(|| {
+        seconds += random.sample::<f64, _>(Exp1) / rate;
+        seconds
+    });
+    list_times_within(period, offsets)
 }
 
 /// Rare events are periodic, so that every run of a shape has them.

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use vatline_client::{ErrorCode, Failure, Value};
 
+use super::ledgers::LedgerRequest;
 use crate::{
     cluster::{parse_integer, parse_list},
     schedule::is_transient,
@@ -18,9 +19,10 @@ pub struct Order {
     pub read_accounts: Vec<usize>,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq)]
 pub enum Operation {
     Order(Order),
+    Ledger(Box<LedgerRequest>),
     /// Increments the order count of one account that no order uses.
     Turn {
         account: usize,
@@ -42,6 +44,21 @@ pub enum Operation {
         version: i64,
         stock: i64,
     },
+}
+
+impl Operation {
+    /// Returns `None` unless it is one of the calls whose rate the shape sets.
+    pub fn get_call_kind(&self) -> Option<&'static str> {
+        match self {
+            Self::Order(_) => Some("order"),
+            Self::Ledger(request) if !request.is_query => Some(request.kind),
+            _ => None,
+        }
+    }
+
+    pub fn is_query(&self) -> bool {
+        matches!(self, Self::Query { .. }) || matches!(self, Self::Ledger(request) if request.is_query)
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]

@@ -8,10 +8,12 @@ mod data_set;
 mod figures;
 mod generator;
 mod history;
+mod ledgers;
 mod ordering;
 mod phases;
 mod report;
 mod shape;
+mod shop;
 #[cfg(test)]
 mod tests;
 mod verification;

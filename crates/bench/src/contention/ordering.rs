@@ -14,6 +14,7 @@ use petgraph::{
 
 use super::{
     history::{Operation, Record},
+    ledgers::TallyId,
     shape::{Shape, Storage},
 };
 use crate::violations::Violations;
@@ -23,6 +24,7 @@ pub enum Cell {
     SalesTotal { product: usize },
     OrderCount { account: usize },
     Price { account: usize },
+    Tally(TallyId),
 }
 
 /// The increment that produces a value sorts before the reads of that value.
@@ -51,6 +53,10 @@ pub fn list_accesses(operation: &Operation) -> Vec<(Cell, AccessKind)> {
         totals.chain(counts).chain(prices).collect()
     };
     match operation {
+        Operation::Ledger(request) => {
+            let kind = if request.is_query { AccessKind::Read } else { AccessKind::Increment };
+            request.tallies.iter().map(|&(tally, _)| (Cell::Tally(tally), kind)).collect()
+        }
         Operation::Order(order) => {
             list(AccessKind::Increment, &order.products, &order.written_accounts, &order.read_accounts)
         }

@@ -30,6 +30,7 @@ pub struct SteadyFigures {
     /// Includes the frames of the queries, the other turns and failure detection.
     pub frames_per_call: f64,
     pub entries_per_call: f64,
+    pub attempts_per_commit: f64,
 }
 
 /// One step of the search for the capacity.
@@ -48,6 +49,11 @@ pub struct BurstFigures {
     pub capacity_per_second: f64,
     pub offered_per_second: f64,
     pub committed_per_second: f64,
+    /// The lowest share that a kind of call keeps of the commits in the burst.
+    pub min_share_percent: f64,
+    /// Both include the loads before and after the burst.
+    pub attempts_per_commit: f64,
+    pub executions_per_commit: f64,
     #[serde(serialize_with = "serialize_finite")]
     pub former_p99_ms: f64,
     #[serde(serialize_with = "serialize_finite")]
@@ -106,7 +112,8 @@ impl Report {
         let get_latency_target = |target: f64| (!self.shape.has_outage).then_some(target);
         let steady = &self.steady;
         let (hot_turn_ms, quiet_turn_ms) = (steady.hot_timeline_turn_p99_ms, steady.quiet_timeline_turn_p99_ms);
-        let turn_ratio = if hot_turn_ms.is_finite() { hot_turn_ms / quiet_turn_ms } else { f64::INFINITY };
+        // Only the shop has such turns.
+        let turn_ratio = if hot_turn_ms.is_normal() { hot_turn_ms / quiet_turn_ms } else { hot_turn_ms };
         let mut figures = vec![
             create_cost("p50", "p50 of calls, ms", steady.p50_ms, None),
             create_cost("p99", "p99 of calls, ms", steady.p99_ms, get_latency_target(150.0)),
@@ -117,14 +124,20 @@ impl Report {
             create_cost("gap", "Longest time without a commit, s", steady.max_commit_gap_seconds, Some(2.0)),
             create_cost("frames", "Frames per call", steady.frames_per_call, None),
             create_cost("entries", "Log entries per call", steady.entries_per_call, None),
+            create_cost("attempts", "Attempts per commit", steady.attempts_per_commit, None),
             create_rate("commits", "Commits per second", steady.committed_per_second, None),
         ];
         if let Some(burst) = &self.burst {
             let possible_rate = burst.capacity_per_second.min(burst.offered_per_second).max(1.0);
             let percent = 100.0 * burst.committed_per_second / possible_rate;
+            // Nothing can commit during an election.
+            let burst_target = self.shape.leader_fault.is_none().then_some(80.0);
             figures.extend([
                 create_rate("capacity", "Capacity, commits per second", burst.capacity_per_second, None),
-                create_rate("burst", "Commits in the burst, % of capacity", percent, Some(80.0)),
+                create_rate("burst", "Commits in the burst, % of capacity", percent, burst_target),
+                create_rate("share", "Lowest share of a kind of call, %", burst.min_share_percent, Some(80.0)),
+                create_cost("b_attempts", "Attempts per commit around the burst", burst.attempts_per_commit, None),
+                create_cost("executions", "Executions per commit around the burst", burst.executions_per_commit, None),
                 create_cost("recovery", "Return to the former p99, s", burst.recovery_seconds, Some(2.0)),
             ]);
         }

@@ -7,12 +7,26 @@ use rand::{Rng, SeedableRng, rngs::SmallRng};
 use serde::{Deserialize, Serialize};
 use serde_json::Value as Json;
 
+use crate::schedule::LeaderFault;
+
 pub const MAX_HOT_OBJECT_COUNT: usize = 4;
 const MAX_TIMELINE_COUNT: usize = 40;
 /// Calls per second over at most [`NOMINAL_TIMELINE_COUNT`] timelines. Wider calls are proportionally fewer.
 const NOMINAL_RATE: usize = 1200;
 const NOMINAL_TIMELINE_COUNT: usize = 4;
 const MAX_RATE: f64 = 1e6;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Application {
+    /// Orders of hot products. The other applications ignore the fields from `timeline_count` to `accounts_per_vat`,
+    /// apart from `query_rate`.
+    Shop,
+    Tpcc,
+    Transfers,
+    SeatSale,
+    ItemSale,
+}
 
 /// Where a hot object counts its sales.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -39,6 +53,7 @@ pub enum SerialUse {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Shape {
+    pub application: Application,
     /// Calls per second.
     pub rate: f64,
     /// Per call. Those that no other field accounts for have one written account each.
@@ -78,6 +93,16 @@ pub struct Shape {
     pub burst_rate: Option<f64>,
     /// Whether two nodes without a replica of the first hot timeline are down in the last two thirds of the steady load.
     pub has_outage: bool,
+    /// What happens to the leader of the first hot timeline during the burst.
+    pub leader_fault: Option<LeaderFault>,
+    /// The warehouses of TPC-C, or else the vats of the accounts, and again of the items. The shop ignores it and the next three.
+    pub vat_count: usize,
+    /// The items of each warehouse, or else the accounts.
+    pub row_count: usize,
+    /// Multiplies TPC-C's fractions of remote order lines and payments.
+    pub remote_scale: f64,
+    /// That of the sender and the recipient of a transfer.
+    pub zipf_exponent: f64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
@@ -100,6 +125,14 @@ pub enum ShapeName {
     SellOut,
     /// Calls over 16 vats share four hot objects of very different popularity, beside audits and 20 resets per second.
     WidePayments,
+    /// NewOrder and Payment of TPC-C, with one vat for each of 16 warehouses.
+    Tpcc,
+    /// Transfers between two of 100,000 accounts in different vats, which are both Zipf-distributed.
+    Transfers,
+    /// Each call takes the first entry of the hot object's map.
+    SeatSale,
+    /// Each call takes the hot object's next free object, which is in another vat.
+    ItemSale,
 }
 
 impl ShapeName {
@@ -107,7 +140,7 @@ impl ShapeName {
     pub fn get_node_count(self) -> Option<u32> {
         match self {
             Self::SkewedCallers | Self::RetryBurst | Self::PopularQuery => Some(24),
-            Self::NodeOutage => Some(5),
+            Self::NodeOutage | Self::Tpcc | Self::Transfers | Self::SeatSale | Self::ItemSale => Some(5),
             Self::Plain | Self::CounterReset | Self::StaleReads | Self::SellOut | Self::WidePayments => None,
         }
     }
@@ -116,6 +149,7 @@ impl ShapeName {
 impl Shape {
     pub fn from_name(name: ShapeName) -> Self {
         let plain = Self {
+            application: Application::Shop,
             rate: NOMINAL_RATE as f64,
             timeline_count: 2,
             hot_objects: vec![Storage::Field],
@@ -138,6 +172,11 @@ impl Shape {
             retry_seconds: 1.0,
             burst_rate: None,
             has_outage: false,
+            leader_fault: None,
+            vat_count: 32,
+            row_count: 100_000,
+            remote_scale: 1.0,
+            zipf_exponent: 0.99,
         };
         match name {
             ShapeName::Plain => Self { serial_use: SerialUse::Stored, accounts_per_vat: 100, ..plain },
@@ -171,6 +210,10 @@ impl Shape {
                 accounts_per_vat: 30,
                 ..plain
             },
+            ShapeName::Tpcc => Self { application: Application::Tpcc, vat_count: 16, row_count: 20_000, ..plain },
+            ShapeName::Transfers => Self { application: Application::Transfers, ..plain },
+            ShapeName::SeatSale => Self { application: Application::SeatSale, ..plain },
+            ShapeName::ItemSale => Self { application: Application::ItemSale, ..plain },
         }
     }
 
@@ -220,6 +263,7 @@ impl Shape {
 
     fn validate_fields(&self) -> Result<()> {
         let min_timeline_count = (self.hot_objects.len() + usize::from(self.reads_shared_account) + 1) as f64;
+        let min_vat_count = if self.application == Application::Transfers { 2.0 } else { 1.0 };
         for (name, value, min, max) in [
             ("the length of hot_objects", self.hot_objects.len() as f64, 1.0, MAX_HOT_OBJECT_COUNT as f64),
             ("timeline_count", self.timeline_count as f64, min_timeline_count, MAX_TIMELINE_COUNT as f64),
@@ -233,6 +277,10 @@ impl Shape {
             ("sell_out_rate", self.sell_out_rate, 0.0, 2.0),
             ("writer_fraction", self.writer_fraction, 0.0, 1.0),
             ("frequent_caller_fraction", self.frequent_caller_fraction, 0.0, 1.0),
+            ("vat_count", self.vat_count as f64, min_vat_count, 1000.0),
+            ("row_count", self.row_count as f64, 100.0, 1e7),
+            ("remote_scale", self.remote_scale, 0.0, 6.0),
+            ("zipf_exponent", self.zipf_exponent, 0.0, 4.0),
             ("retry_seconds", self.retry_seconds, 0.0, 60.0),
         ] {
             ensure!((min..=max).contains(&value), "{name} must be from {min} to {max}, got {value}");
@@ -262,6 +310,14 @@ pub(super) fn get_variant_name(variant: impl Serialize) -> String {
 
 impl fmt::Display for Shape {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        if let Some(fault) = self.leader_fault {
+            write!(formatter, "fault={} ", get_variant_name(fault))?;
+        }
+        if self.application != Application::Shop {
+            let (name, Self { rate, vat_count, row_count, query_rate, .. }) =
+                (get_variant_name(self.application), self);
+            return write!(formatter, "{rate}/s {name} vats={vat_count} rows={row_count} queries={query_rate}/s");
+        }
         let storages: Vec<_> = self.hot_objects.iter().map(get_variant_name).collect();
         write!(formatter, "{}/s timelines={} hot={}", self.rate, self.timeline_count, storages.join("+"))?;
         let features = [

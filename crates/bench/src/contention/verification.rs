@@ -9,6 +9,16 @@ use crate::violations::Violations;
 
 pub fn verify_history(shape: &Shape, records: &[Record], state: &State) -> Violations {
     let mut violations = Violations::default();
+    let commits = list_commits(records, &mut violations);
+    check_ordering(shape, &commits, &mut violations);
+    check_state(shape, &commits, state, &mut violations);
+    check_resets(&commits, state, &mut violations);
+    check_stock(records, &commits, state, &mut violations);
+    violations
+}
+
+/// Returns the committed records with their results. An answer that no operation can have is a violation.
+pub fn list_commits<'a>(records: &'a [Record], violations: &mut Violations) -> Vec<(&'a Record, &'a [i64])> {
     let mut commits = Vec::new();
     for record in records {
         match &record.outcome {
@@ -19,11 +29,7 @@ pub fn verify_history(shape: &Shape, records: &[Record], state: &State) -> Viola
             Outcome::SoldOut | Outcome::Refused => {}
         }
     }
-    check_ordering(shape, &commits, &mut violations);
-    check_state(shape, &commits, state, &mut violations);
-    check_resets(&commits, state, &mut violations);
-    check_stock(records, &commits, state, &mut violations);
-    violations
+    commits
 }
 
 fn get_result_length(operation: &Operation) -> usize {
@@ -46,7 +52,7 @@ fn check_state(shape: &Shape, commits: &[(&Record, &[i64])], actual: &State, vio
             }
             Operation::Turn { account, .. } => expected.accounts[account].order_count += 1,
             Operation::RaisePrice { account } => expected.accounts[account].price += 1,
-            Operation::Query { .. } | Operation::Reset { .. } | Operation::SetStock { .. } => {}
+            Operation::Query { .. } | Operation::Reset { .. } | Operation::SetStock { .. } | Operation::Ledger(_) => {}
         }
     }
     for (index, (expected, actual)) in expected.accounts.iter_mut().zip(&actual.accounts).enumerate() {

@@ -7,7 +7,9 @@ use std::{ops::Range, time::Duration};
 
 use anyhow::{Result, bail, ensure};
 use rand::{Rng, SeedableRng, rngs::SmallRng};
-use vatline_bench::schedule::{ANSWER_TIMEOUT, Reply, ScheduleRunner, ScheduledRequest, Traffic, is_transient};
+use vatline_bench::schedule::{
+    ANSWER_TIMEOUT, Fault, LeaderFault, Reply, ScheduleRunner, ScheduledRequest, Traffic, is_transient,
+};
 use vatline_model::{
     NodeId, TimelineId, Token, TransactionId,
     admin::{
@@ -30,19 +32,22 @@ use crate::{
 const OPERATOR_REQUEST_ID: u64 = u64::MAX;
 const OPERATOR_RETRY_DELAY: Duration = Duration::from_millis(50);
 
-enum Fault {
-    Crash(NodeId),
-    Restart(NodeId),
+#[derive(Clone, Copy)]
+enum NodeEvent {
+    Crash,
+    Restart,
+    Pause,
+    Resume,
 }
 
 pub struct ApplicationCluster {
     pub cluster: Cluster,
     client: Client,
     rng: SmallRng,
-    /// The nodes that are down during a period of the next schedule.
-    outage: Option<(Vec<NodeId>, Range<Duration>)>,
-    /// The entries that crashed processes had proposed.
-    crashed_entry_count: u64,
+    /// Those of the next schedule, each with its time from the start.
+    events: Vec<(Duration, NodeId, NodeEvent)>,
+    /// That of the crashed processes, without frames.
+    crashed_traffic: Traffic,
 }
 
 impl ApplicationCluster {
@@ -50,7 +55,7 @@ impl ApplicationCluster {
         let mut rng = SmallRng::seed_from_u64(seed);
         let mut cluster = Cluster::with_engine(SmallRng::from_rng(&mut rng), options, create_script_engine);
         cluster.are_requests_pipelined = true;
-        Self { cluster, client: Client::new(), rng, outage: None, crashed_entry_count: 0 }
+        Self { cluster, client: Client::new(), rng, events: Vec::new(), crashed_traffic: Traffic::default() }
     }
 
     pub fn with_processors(mut self, costs: ProcessorCosts) -> Self {
@@ -71,7 +76,9 @@ impl ApplicationCluster {
 
     /// Keeps `nodes` down during `period` of the next schedule.
     pub fn schedule_crashes(&mut self, nodes: Vec<NodeId>, period: Range<Duration>) {
-        self.outage = Some((nodes, period));
+        for node in nodes {
+            self.events.extend([(period.start, node, NodeEvent::Crash), (period.end, node, NodeEvent::Restart)]);
+        }
     }
 
     /// Returns the node that last answered a request for `timeline`.
@@ -111,18 +118,25 @@ impl ApplicationCluster {
         Ok(())
     }
 
-    fn count_entries(&self, node: NodeId) -> u64 {
-        self.cluster.get_report(node).map_or(0, |report| report.replication.entries_proposed_total)
+    fn add_traffic(&self, mut traffic: Traffic, node: NodeId) -> Traffic {
+        if let Some(report) = self.cluster.get_report(node) {
+            traffic.entry_count += report.replication.entries_proposed_total;
+            traffic.attempt_count += report.transactions.attempts_total;
+            traffic.execution_count += report.transactions.executions_total;
+        }
+        traffic
     }
 
-    fn inject_fault(&mut self, fault: Fault) {
-        match fault {
-            Fault::Crash(node) => {
-                self.crashed_entry_count += self.count_entries(node);
+    fn inject_event(&mut self, node: NodeId, event: NodeEvent) {
+        match event {
+            NodeEvent::Crash => {
+                self.crashed_traffic = self.add_traffic(self.crashed_traffic, node);
                 self.cluster.crash_node(node, Crash::Process);
                 self.client.handle_disconnect(self.cluster.time(), node);
             }
-            Fault::Restart(node) => self.cluster.start_node(node),
+            NodeEvent::Restart => self.cluster.start_node(node),
+            NodeEvent::Pause => self.cluster.set_paused(node, true),
+            NodeEvent::Resume => self.cluster.set_paused(node, false),
         }
     }
 }
@@ -162,16 +176,12 @@ impl ScheduleRunner for ApplicationCluster {
     fn run_schedule(&mut self, requests: &mut dyn Iterator<Item = ScheduledRequest>) -> Result<Vec<Reply>> {
         self.read_placement()?;
         let (start, mut requests, mut faults) = (self.cluster.time(), requests.peekable(), EventQueue::new());
-        let (nodes, period) = self.outage.take().unwrap_or_default();
-        for node in nodes {
-            faults.push(start + period.start, Fault::Crash(node));
-            faults.push(start + period.end, Fault::Restart(node));
-        }
+        self.events.drain(..).for_each(|(time, node, event)| faults.push(start + time, (node, event)));
         self.client.schedule_start = start;
         loop {
             let now = self.cluster.time();
-            while let Some((_, fault)) = faults.pop_until(now) {
-                self.inject_fault(fault);
+            while let Some((_, (node, event))) = faults.pop_until(now) {
+                self.inject_event(node, event);
             }
             while let Some(request) = requests.next_if(|request| start + request.send_time <= now) {
                 self.client.submit_request(request)?;
@@ -191,18 +201,28 @@ impl ScheduleRunner for ApplicationCluster {
     }
 
     fn count_traffic(&mut self) -> Result<Traffic> {
-        let entry_count: u64 = self.cluster.list_nodes().map(|node| self.count_entries(node)).sum();
-        Ok(Traffic {
-            frame_count: self.cluster.network.frame_count(),
-            entry_count: entry_count + self.crashed_entry_count,
-        })
+        let traffic =
+            self.cluster.list_nodes().fold(self.crashed_traffic, |traffic, node| self.add_traffic(traffic, node));
+        Ok(Traffic { frame_count: self.cluster.network.frame_count(), ..traffic })
     }
 
-    fn schedule_outage(&mut self, timeline: TimelineId, period: Range<Duration>) -> Result<()> {
-        let replicas = &self.client.placement[timeline.0 as usize];
-        let nodes: Vec<_> = self.cluster.list_nodes().filter(|node| !replicas.contains(node)).take(2).collect();
-        ensure!(nodes.len() == 2, "an outage needs 2 nodes without a replica of timeline={timeline}, got {nodes:?}");
-        self.schedule_crashes(nodes, period);
+    fn schedule_fault(&mut self, fault: Fault, timeline: TimelineId, period: Range<Duration>) -> Result<()> {
+        let leader = self.get_leader(timeline);
+        match fault {
+            Fault::Outage => {
+                let replicas = &self.client.placement[timeline.0 as usize];
+                let nodes: Vec<_> = self.cluster.list_nodes().filter(|node| !replicas.contains(node)).take(2).collect();
+                ensure!(
+                    nodes.len() == 2,
+                    "an outage needs 2 nodes without a replica of timeline={timeline}, got {nodes:?}"
+                );
+                self.schedule_crashes(nodes, period);
+            }
+            Fault::Leader(LeaderFault::Kill) => self.schedule_crashes(vec![leader], period),
+            Fault::Leader(LeaderFault::Pause) => {
+                self.events.extend([(period.start, leader, NodeEvent::Pause), (period.end, leader, NodeEvent::Resume)]);
+            }
+        }
         Ok(())
     }
 }
