@@ -13,6 +13,7 @@ use tokio::{
 };
 use vatline_model::{
     ErrorCode, Failure, NodeId, TimelineId, Token, TransactionId,
+    admin::stage_times::StageReport,
     client::{Hello, MAX_FRAME_BYTES, PROTOCOL_VERSION, RequestBody, ResponseBody},
 };
 use vatline_value::{Value, validate_transaction_id};
@@ -132,6 +133,13 @@ impl Client {
             .iter()
             .map(|connection| Seed { id: connection.node, address: connection.get_address() })
             .collect())
+    }
+
+    /// Returns the time that requests have spent in the client's stages, which complete the `stages` of the nodes' reports.
+    pub fn get_stage_times(&self) -> StageReport {
+        let mut report = StageReport::new();
+        self.shared.router.list_connections().iter().for_each(|connection| connection.add_stage_times(&mut report));
+        report
     }
 
     /// Runs `method` of `target` as one transaction, and returns its result once it is durable.

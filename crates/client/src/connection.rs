@@ -9,6 +9,7 @@ mod datagrams;
 mod detour;
 mod handshake_times;
 mod pacing;
+mod sampling;
 
 use std::{
     convert::Infallible,
@@ -36,6 +37,7 @@ use tokio_rustls::{TlsConnector, client::TlsStream};
 use vatline_link::{ALPN_PROTOCOL, Link, LossMonitor, MAX_WRITE_BYTES, PathConfig, Side};
 use vatline_model::{
     ErrorCode, Failure, NodeId,
+    admin::stage_times::{Stage, StageReport},
     client::{
         FRAME_HEADER_BYTES, Hello, MAX_FRAME_BYTES, NOTIFICATION_REQUEST_ID, RequestBody, Response, ResponseBody,
         Topology, Welcome, append_frame, get_frame_length,
@@ -47,6 +49,7 @@ use self::{
     datagrams::{DatagramSocket, DatagramSockets},
     detour::Detour,
     pacing::WritePacer,
+    sampling::RequestSampler,
 };
 use crate::router::Router;
 
@@ -152,6 +155,7 @@ struct State {
     activity_count: u64,
     last_commit_time: Option<Instant>,
     is_monitor_idle: bool,
+    sampler: RequestSampler,
 }
 
 impl State {
@@ -223,6 +227,10 @@ impl Connection {
         self.state.lock().last_commit_time.is_some_and(|time| time.elapsed() < duration)
     }
 
+    pub fn add_stage_times(&self, report: &mut StageReport) {
+        self.state.lock().sampler.stage_times.add_to_report(report);
+    }
+
     /// Queues a request, or returns `None` if the node is not ready.
     pub fn send_request(&self, body: &RequestBody) -> Option<PendingResponse> {
         let mut state = self.state.lock();
@@ -271,6 +279,7 @@ impl Connection {
         }
         state.next_request_id += 1;
         state.unsent_request_count += 1;
+        state.sampler.record_request(state.next_request_id);
         // Postcard encodes this tuple as it does a `Request`, and the body is not cloned.
         append_frame(&mut state.output, &(state.next_request_id, body));
         let (sender, receiver) = oneshot::channel();
@@ -290,6 +299,7 @@ impl Connection {
         state.last_error = Some((Instant::now(), error));
         (state.output, state.input, state.link, state.link_deadline, state.packet_error) = Default::default();
         (state.pending, state.unsent_request_count) = Default::default();
+        state.sampler.discard_requests();
         self.connect_finished.notify_waiters();
     }
 
@@ -413,9 +423,16 @@ impl Connection {
         }
         state.status = Status::Ready;
         state.activity_count += 1;
+        if let Some(link) = &mut state.link {
+            state.sampler.stage_times[Stage::ResponseTransit] += link.take_transit_time();
+        }
         let mut has_committed = false;
         while let Some((Response { request_id, body }, _)) = take_frame(&mut state.input)? {
             has_committed |= matches!(body, ResponseBody::Committed { .. });
+            use ResponseBody::{Aborted, Committed, QueryResult};
+            state
+                .sampler
+                .record_response(request_id, matches!(body, Committed { .. } | Aborted { .. } | QueryResult(_)));
             if let Some(clock) = &mut state.clock {
                 clock.observe_response(request_id, &body);
             }
@@ -460,6 +477,7 @@ impl Connection {
                         pacer.record_write(now, state.link.as_ref().map_or(Duration::ZERO, Link::get_queueing_delay));
                         std::mem::swap(&mut output, &mut state.output);
                         state.unsent_request_count = 0;
+                        state.sampler.record_write(now);
                     }
                 }
                 state.packet_error.take().map_or(Ok(()), Err)?;

@@ -17,12 +17,14 @@ use std::{mem, time::Duration};
 
 use bytes::BytesMut;
 use serde::{Deserialize, Serialize};
+use vatline_model::admin::stage_times::StageTime;
 
 use crate::{
     LinkError,
     loss::{AcknowledgementDelay, LossMonitor},
     reassembly::Reassembly,
     round_trip::{RoundTrip, get_timestamp_us},
+    transit::TransitMeter,
 };
 
 /// How late an event loop can fire a timer.
@@ -92,6 +94,7 @@ enum DatagramState {
 pub struct Channel {
     datagram_state: DatagramState,
     round_trip: RoundTrip,
+    transit: TransitMeter,
     losses: LossMonitor,
     has_unreported_loss: bool,
 
@@ -133,6 +136,11 @@ impl Channel {
     /// Returns by how much recent round trips exceed those of the idle path.
     pub fn get_queueing_delay(&self) -> Duration {
         self.round_trip.get_queueing_delay()
+    }
+
+    /// Returns the time from write to read of the bytes that have arrived since the last call.
+    pub fn take_transit_time(&mut self) -> StageTime {
+        self.transit.take_total()
     }
 
     pub fn enable_datagrams(&mut self) {
@@ -257,7 +265,8 @@ impl Channel {
         if header.received_end > self.sent_end {
             return Err(LinkError::InvalidOffset { offset: header.received_end, max_offset: self.sent_end });
         }
-        self.round_trip.record_timestamps(now, header.timestamp_us, header.echo_us);
+        let round_trip = self.round_trip.record_timestamps(now, header.timestamp_us, header.echo_us);
+        self.transit.record_segment(now, header.timestamp_us, round_trip, payload.len());
         let (had_open_request, had_gap) = (self.has_open_request(), self.has_gap());
         let has_acknowledged = header.received_end > self.acknowledged_end;
         self.acknowledged_end = self.acknowledged_end.max(header.received_end);

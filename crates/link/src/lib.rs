@@ -21,6 +21,7 @@ mod round_trip;
 mod socket;
 #[cfg(test)]
 mod tests;
+mod transit;
 
 pub use channel::{Channel, Header, Paths, SegmentKind};
 pub use link::{ALPN_PROTOCOL, Link, LinkError, MAX_WRITE_BYTES, PacketKind};

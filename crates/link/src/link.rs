@@ -13,6 +13,7 @@ use std::{
 use bytes::{Buf, BytesMut};
 use serde::{Deserialize, Serialize};
 use vatline_model::{
+    admin::stage_times::StageTime,
     append_encoded,
     client::{FRAME_HEADER_BYTES, append_frame, get_frame_length},
 };
@@ -115,6 +116,11 @@ impl Link {
     /// See [`Channel::get_queueing_delay`].
     pub fn get_queueing_delay(&self) -> Duration {
         self.channel.get_queueing_delay()
+    }
+
+    /// See [`Channel::take_transit_time`].
+    pub fn take_transit_time(&mut self) -> StageTime {
+        self.channel.take_transit_time()
     }
 
     /// See [`Channel::is_awaiting_stream`].

@@ -57,16 +57,17 @@ impl RoundTrip {
         (age <= MAX_ECHO_AGE).then(|| timestamp_us.wrapping_add(get_timestamp_us(age)))
     }
 
-    pub fn record_timestamps(&mut self, now: Duration, timestamp_us: u32, echo_us: Option<u32>) {
+    /// Returns the round trip that `echo_us` completes.
+    pub fn record_timestamps(&mut self, now: Duration, timestamp_us: u32, echo_us: Option<u32>) -> Option<Duration> {
         self.unechoed = Some((timestamp_us, now));
-        let Some(echo_us) = echo_us else { return };
-        let sample = Duration::from_micros((get_timestamp_us(now).wrapping_sub(echo_us) as i32).max(0) as u64);
+        let sample = Duration::from_micros((get_timestamp_us(now).wrapping_sub(echo_us?) as i32).max(0) as u64);
         if now >= self.window_end {
             (self.minimums, self.window_end) = ([sample, self.minimums[0]], now + MINIMUM_WINDOW);
         }
         self.minimums[0] = self.minimums[0].min(sample);
-        let sample = sample.min(2 * self.smoothed + MAX_SAMPLE_EXCESS);
-        self.deviation = (3 * self.deviation + self.smoothed.abs_diff(sample)) / 4;
-        self.smoothed = (7 * self.smoothed + sample) / 8;
+        let limited_sample = sample.min(2 * self.smoothed + MAX_SAMPLE_EXCESS);
+        self.deviation = (3 * self.deviation + self.smoothed.abs_diff(limited_sample)) / 4;
+        self.smoothed = (7 * self.smoothed + limited_sample) / 8;
+        Some(sample)
     }
 }

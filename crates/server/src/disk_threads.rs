@@ -13,6 +13,7 @@ use std::{
 
 use anyhow::Context;
 use tokio::runtime::{Builder, Runtime};
+use vatline_model::admin::stage_times::StageTime;
 use vatline_node::{CheckpointJob, ReadJob};
 use vatline_record::RecordWriter;
 use vatline_storage::{DataDirectory, LogBatch, LogHandle, LogWriter, StateStore};
@@ -35,7 +36,7 @@ enum StoreTask {
 }
 
 pub struct DiskThreads {
-    log_sender: mpsc::Sender<LogBatch>,
+    log_sender: mpsc::Sender<(Instant, LogBatch)>,
     store_sender: mpsc::Sender<StoreTask>,
     pub archive: Arc<NodeArchive>,
     threads: Vec<JoinHandle<()>>,
@@ -78,7 +79,7 @@ impl DiskThreads {
 
     /// The queue is bounded by replication, which refuses new work while too many bytes wait for the disk.
     pub fn append_log(&self, batch: LogBatch) {
-        let _ = self.log_sender.send(batch);
+        let _ = self.log_sender.send((Instant::now(), batch));
     }
 
     pub fn apply_checkpoint(&self, checkpoint: CheckpointJob) {
@@ -123,15 +124,19 @@ fn spawn_thread(
 }
 
 /// Group commit: all batches that arrived during one sync share the next.
-fn commit_log(mut log: LogWriter, receiver: &mpsc::Receiver<LogBatch>, inbox: &Inbox) -> anyhow::Result<()> {
+fn commit_log(mut log: LogWriter, receiver: &mpsc::Receiver<(Instant, LogBatch)>, inbox: &Inbox) -> anyhow::Result<()> {
     let mut batches = Vec::new();
-    while let Ok(batch) = receiver.recv() {
-        batches.push(batch);
-        batches.extend(receiver.try_iter());
-        let started_at = Instant::now();
+    while let Ok(first) = receiver.recv() {
+        let (started_at, mut queue_time) = (Instant::now(), StageTime::default());
+        for (queued_at, batch) in [first].into_iter().chain(receiver.try_iter()) {
+            queue_time.record_items(batch.record_count() as usize, started_at - queued_at);
+            batches.push(batch);
+        }
         let durable_sequence = log.commit_batches(&batches).context("cannot commit the log")?;
         let byte_count = batches.iter().map(LogBatch::byte_count).sum();
-        inbox.send_input(Input::LogSynced { durable_sequence, duration: started_at.elapsed(), byte_count });
+        let synced_at = Instant::now();
+        let duration = synced_at - started_at;
+        inbox.send_input(Input::LogSynced { durable_sequence, duration, byte_count, queue_time, synced_at });
         batches.clear();
     }
     Ok(())

@@ -3,10 +3,10 @@
 use std::{
     mem,
     sync::{Arc, Mutex, MutexGuard},
-    time::Duration,
+    time::{Duration, Instant},
 };
 
-use vatline_model::{ConnectionId, client::Response};
+use vatline_model::{ConnectionId, admin::stage_times::StageTime, client::Response};
 use vatline_node::{JobId, JobResult, Needs, ReadResult};
 use vatline_storage::LogSequence;
 
@@ -16,6 +16,9 @@ pub enum Input {
         durable_sequence: LogSequence,
         duration: Duration,
         byte_count: usize,
+        /// The wait of its records for the log's thread.
+        queue_time: StageTime,
+        synced_at: Instant,
     },
     CheckpointApplied {
         duration: Duration,

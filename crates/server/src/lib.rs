@@ -54,6 +54,7 @@ mod secrets;
 mod server;
 mod shard;
 mod shard_count;
+mod stage_queue;
 mod step_meter;
 mod stored_version;
 mod threads;

@@ -45,6 +45,7 @@ pub struct Pacer {
     /// The first input after the last flush.
     interval_start: Option<Instant>,
     has_flushed_log: bool,
+    paused_time: Duration,
 }
 
 impl Pacer {
@@ -57,6 +58,7 @@ impl Pacer {
             backlog_start: None,
             interval_start: None,
             has_flushed_log: false,
+            paused_time: Duration::ZERO,
         }
     }
 
@@ -87,8 +89,23 @@ impl Pacer {
         }
     }
 
+    /// Ends the iteration, and sleeps if the loop is busy.
+    pub fn pause_thread(&mut self) {
+        let now = Instant::now();
+        let pause = self.end_iteration(now);
+        if !pause.is_zero() {
+            std::thread::sleep(pause);
+            self.paused_time += now.elapsed();
+        }
+    }
+
+    /// Returns the total time in [`Self::pause_thread`].
+    pub fn get_paused_time(&self) -> Duration {
+        self.paused_time
+    }
+
     /// Returns the time for which the loop should not look at its inputs.
-    pub fn end_iteration(&mut self, now: Instant) -> Duration {
+    fn end_iteration(&mut self, now: Instant) -> Duration {
         let (duration, window) = (now - self.iteration_start, now - self.window_start);
         self.busy_time += duration;
         if window >= WINDOW {

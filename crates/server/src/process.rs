@@ -38,6 +38,12 @@ pub fn get_thread_cpu_seconds() -> f64 {
     read_clock_seconds(ClockId::ThreadCPUTime)
 }
 
+/// Returns the time for which the calling thread was runnable and had no core, or 0 on a system without `/proc`.
+pub fn get_thread_run_queue_seconds() -> f64 {
+    let statistics = std::fs::read_to_string("/proc/thread-self/schedstat").unwrap_or_default();
+    statistics.split(' ').nth(1).and_then(|time_ns| time_ns.parse().ok()).unwrap_or(0.0) * 1e-9
+}
+
 fn read_clock_seconds(clock: ClockId) -> f64 {
     let time = clock_gettime(clock);
     time.tv_sec as f64 + time.tv_nsec as f64 * 1e-9

@@ -5,6 +5,7 @@ use std::path::Path;
 use rustix::process::Signal;
 use serde_json::json;
 use vatline_client::parse_token;
+use vatline_model::admin::stage_times::Stage;
 
 use crate::{
     backup::LEDGER_PATH,
@@ -162,4 +163,19 @@ fn a_deploy_whose_copies_exceed_the_memory_is_refused_until_the_budget_suffices(
     restart_with_shards(&cluster, 16);
     cluster.run(&arguments);
     assert_eq!(cluster.run_json(&["call", "root", "format"]).to_string().matches("-text 1-1").count(), 1);
+}
+
+#[test]
+fn metrics_have_each_stage_of_a_node() {
+    let cluster = TestCluster::start(3);
+    restart_with_shards(&cluster, 2);
+    cluster.deploy_bank();
+    let account = cluster.open_account(0);
+    let client_stages = [Stage::ClientQueue, Stage::ResponseTransit, Stage::ClientRoundTrip];
+    wait_until(|| {
+        assert_eq!(cluster.call(1, &account, "deposit", json!([1])).0, 200);
+        let metrics = cluster.send_http(cluster.find_leader(&account), "GET", "/metrics", b"").unwrap().1;
+        let has_stage = |name| metrics.contains(&format!("vatline_stage_seconds_total{{stage=\"{name}\"}}"));
+        Stage::ALL.iter().all(|stage| client_stages.contains(stage) != has_stage(stage.get_name()))
+    });
 }

@@ -9,6 +9,7 @@ pub mod record;
 pub mod replication;
 pub mod rollback;
 pub mod server;
+pub mod stage_times;
 pub mod transaction;
 
 use serde::{Deserialize, Serialize};

@@ -5,6 +5,7 @@ mod combination;
 use serde::{Deserialize, Serialize};
 
 pub use self::combination::combine_reports;
+use super::stage_times::StageReport;
 use crate::{Reference, TimelineId};
 
 /// The command that a node names, and only then, if it refuses an operator because it cannot confirm its secrets.
@@ -96,6 +97,20 @@ pub struct ServerReport {
     pub shard_cpu_seconds: Vec<f64>,
     /// Of the thread that serves the sockets. It is also that of an only shard.
     pub network_thread_cpu_seconds_total: f64,
+    /// The time for which the threads of all shards have slept in order to batch their inputs.
+    #[serde(default)]
+    pub shard_paused_seconds_total: f64,
+    /// The time for which they were runnable and had no core. 0 if the operating system does not report it.
+    #[serde(default)]
+    pub shard_run_queue_seconds_total: f64,
+    #[serde(default)]
+    pub shard_iterations_total: u64,
+    #[serde(default)]
+    pub shard_flushes_total: u64,
+    #[serde(default)]
+    pub network_thread_paused_seconds_total: f64,
+    #[serde(default)]
+    pub network_thread_run_queue_seconds_total: f64,
     /// The iterations of the protocol thread that took at least 20 ms of CPU time.
     #[serde(default)]
     pub long_steps_total: u64,
@@ -117,6 +132,8 @@ pub struct ServerReport {
     pub background_thread_count: u64,
     pub stuck_executions_total: u64,
     pub request_durations: DurationHistogram,
+    #[serde(default)]
+    pub stages: StageReport,
     #[serde(flatten)]
     pub transport: TransportReport,
 }

@@ -38,7 +38,7 @@ pub struct Dispatcher<'a, S> {
 }
 
 impl<S: Shards> Handler for Dispatcher<'_, S> {
-    fn handle_peer_frame(&mut self, _now: Instant, host: NodeId, frame: &[u8]) -> Result<(), String> {
+    fn handle_peer_frame(&mut self, now: Instant, host: NodeId, frame: &[u8]) -> Result<(), String> {
         if Gossip::owns_frame(frame) {
             return self.gossip.handle_frame(host, frame, self.secrets, |round_id, answer| {
                 self.shards.broadcast_notice(|| Notice::ProbeAnswer { host, round_id, answer });
@@ -53,7 +53,7 @@ impl<S: Shards> Handler for Dispatcher<'_, S> {
         if self.secrets.is_lost() || shard_index >= self.shards.get_count() {
             return Ok(());
         }
-        self.shards.deliver_frame(sender, shard_index, frame).map_err(|error| error.to_string())
+        self.shards.deliver_frame(now, sender, shard_index, frame).map_err(|error| error.to_string())
     }
 
     fn handle_peer_event(&mut self, _now: Instant, host: NodeId, event: PeerEvent) {

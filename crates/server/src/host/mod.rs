@@ -15,6 +15,7 @@ use std::{
 use tokio::sync::oneshot;
 use vatline_model::{
     ConnectionId, ErrorCode, Failure, NodeId,
+    admin::stage_times::{Stage, StageTime},
     client::{Response, ResponseBody},
 };
 
@@ -72,6 +73,7 @@ struct Host {
     reports: Reports,
     inbox: Inbox<HostInput>,
     shutdown: Shutdown,
+    paused_time: Duration,
 }
 
 impl Outlet for Host {
@@ -124,6 +126,10 @@ impl Outlet for Host {
         }
     }
 
+    fn record_stage_time(&mut self, stage: Stage, time: StageTime) {
+        self.transport.stage_times[stage] += time;
+    }
+
     fn flush(&mut self, now: Instant, client_interval: Duration) {
         self.transport.flush_paced(now, client_interval);
     }
@@ -150,10 +156,8 @@ impl Host {
                 self.transport.flush();
                 return Ok(());
             }
-            let pause = pacer.end_iteration(Instant::now());
-            if !pause.is_zero() {
-                std::thread::sleep(pause);
-            }
+            pacer.pause_thread();
+            self.paused_time = pacer.get_paused_time();
             let timeout = shards.prepare_to_wait();
             let is_waiting = !timeout.is_zero() && self.inbox.prepare_to_wait();
             self.transport.wait(if is_waiting { timeout } else { Duration::ZERO })?;

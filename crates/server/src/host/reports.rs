@@ -98,15 +98,20 @@ impl Host {
             document["archive"] = json!(archive);
         }
         document["record"] = json!(RecordReport::combine(&Vec::from_iter(reports.iter().map(|report| report.record))));
+        let mut shard_totals =
+            combine_reports(reports.iter().map(|report| &report.server)).expect("a host has a shard");
+        self.transport.stage_times.add_to_report(&mut shard_totals.stages);
         document["server"] = json!(ServerReport {
             uptime_seconds: self.reports.started_at.elapsed().as_secs_f64(),
             cpu_seconds_total: process::get_process_cpu_seconds(),
             network_thread_cpu_seconds_total: process::get_thread_cpu_seconds(),
+            network_thread_paused_seconds_total: self.paused_time.as_secs_f64(),
+            network_thread_run_queue_seconds_total: process::get_thread_run_queue_seconds(),
             resident_memory_bytes: process::get_resident_memory_bytes().unwrap_or(0),
             memory_used_bytes: self.reports.memory.get_used_bytes() as u64,
             memory_limit_bytes: self.reports.memory.get_limit_bytes() as u64,
             transport: self.transport.get_report().clone(),
-            ..combine_reports(reports.iter().map(|report| &report.server)).expect("a host has a shard")
+            ..shard_totals
         });
         document
     }

@@ -13,7 +13,7 @@ use crate::{
 /// The methods that have no description are those of [`Shard`].
 pub trait Shards {
     fn get_count(&self) -> u8;
-    fn deliver_frame(&mut self, sender: NodeId, shard_index: u8, frame: &[u8]) -> Result<(), FrameError>;
+    fn deliver_frame(&mut self, now: Instant, sender: NodeId, shard_index: u8, frame: &[u8]) -> Result<(), FrameError>;
     fn deliver_request(&mut self, now: Instant, request: ClientRequest);
     /// A shard takes a notice before any later request.
     fn send_notice(&mut self, shard_index: u8, notice: Notice);
@@ -34,8 +34,14 @@ impl Shards for Shard {
     }
 
     #[inline]
-    fn deliver_frame(&mut self, sender: NodeId, _shard_index: u8, frame: &[u8]) -> Result<(), FrameError> {
-        self.handle_frame(sender, frame)
+    fn deliver_frame(
+        &mut self,
+        now: Instant,
+        sender: NodeId,
+        _shard_index: u8,
+        frame: &[u8],
+    ) -> Result<(), FrameError> {
+        self.handle_frame(now, sender, frame)
     }
 
     #[inline]

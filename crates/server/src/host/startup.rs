@@ -110,6 +110,7 @@ impl HostPlan {
             reports,
             inbox: waker.create_inbox(),
             shutdown: Shutdown::default(),
+            paused_time: Default::default(),
         })
     }
 }

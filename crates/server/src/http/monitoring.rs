@@ -21,6 +21,7 @@ use vatline_model::{
     admin::{
         call_times::{CallPhase, MethodTimes},
         server::DurationHistogram,
+        stage_times::StageReport,
         transaction::ContendedCell,
     },
 };
@@ -113,6 +114,16 @@ fn render_metrics(report: &Value, response_counts: &BTreeMap<u16, u64>) -> Resul
     writeln!(text, "{name}_bucket{{le=\"+Inf\"}} {}", histogram.sample_count)?;
     writeln!(text, "{name}_sum {}\n{name}_count {}", histogram.sum_seconds, histogram.sample_count)?;
 
+    let stages = StageReport::deserialize(&report["server"]["stages"]).unwrap_or_default();
+    write_metric_header(&mut text, "vatline_stage_seconds_total", "counter")?;
+    for (stage, time) in &stages {
+        writeln!(text, r#"vatline_stage_seconds_total{{stage="{stage}"}} {}"#, time.seconds)?;
+    }
+    write_metric_header(&mut text, "vatline_stage_items_total", "counter")?;
+    for (stage, time) in &stages {
+        writeln!(text, r#"vatline_stage_items_total{{stage="{stage}"}} {}"#, time.item_count)?;
+    }
+
     let name = "vatline_contended_cell_transactions";
     write_metric_header(&mut text, name, "gauge")?;
     for cell in Vec::<ContendedCell>::deserialize(&report["transactions"]["contended_cells"]).unwrap_or_default() {
@@ -176,6 +187,7 @@ mod tests {
         let totals = json!({"call_count": 7, "phase_ns": [0, 0, 0, 250_000_000, 0, 0, 0, 0]});
         let report = json!({
             "node": 1,
+            "server": {"stages": {"log_queue": {"seconds": 0.5, "item_count": 4}}},
             "methods": [{"class": "Bank", "method": "a\"b", "path": "hot_object", "totals": totals}],
             "transactions": {"oldest_prepare_age_ms": 1500, "aborts_total": 2, "contended_cells": [cell]},
         });
@@ -186,6 +198,8 @@ mod tests {
             r#"vatline_contended_cell_transactions{timeline="4",object="ab",field="a\"b\\\n"} 9"#,
             r#"vatline_method_calls_total{class="Bank",method="a\"b",path="hot_object"} 7"#,
             r#"vatline_method_phase_seconds_total{class="Bank",method="a\"b",path="hot_object",phase="locks"} 0.25"#,
+            r#"vatline_stage_seconds_total{stage="log_queue"} 0.5"#,
+            r#"vatline_stage_items_total{stage="log_queue"} 4"#,
             r#"vatline_http_responses_total{status="200"} 3"#,
         ] {
             assert!(text.lines().any(|line| line == expected), "{expected} is missing from:\n{text}");

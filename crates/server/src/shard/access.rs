@@ -111,6 +111,7 @@ impl Shard {
         now: Instant,
         ClientRequest { connection, operator, mut request, .. }: ClientRequest,
     ) {
+        self.unflushed.requests.add_items(now, 1);
         if let (RequestBody::Topology { timeline_count, .. }, None) = (&mut request.body, operator) {
             *timeline_count = MAX_PUBLIC_TIMELINE_COUNT.min(*timeline_count);
         }

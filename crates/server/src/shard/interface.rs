@@ -9,7 +9,12 @@ use std::{
 use tokio::sync::oneshot;
 use vatline_model::{
     ConnectionId, Failure, NodeId, TimelineId,
-    admin::{backup::ArchiveReport, record::RecordReport, server::ServerReport},
+    admin::{
+        backup::ArchiveReport,
+        record::RecordReport,
+        server::ServerReport,
+        stage_times::{Stage, StageTime},
+    },
     client::{Request, Response},
 };
 use vatline_node::NodeReport;
@@ -24,6 +29,8 @@ pub trait Outlet {
     fn send_frame(&mut self, sender: NodeId, recipient: NodeId, frame: &[u8]);
     fn send_response(&mut self, connection: ConnectionId, response: Response);
     fn send_event(&mut self, event: ShardEvent);
+    /// Adds `time` to the totals of the host.
+    fn record_stage_time(&mut self, _stage: Stage, _time: StageTime) {}
     /// Ends a batch. Responses can wait for `client_interval`.
     fn flush(&mut self, now: Instant, client_interval: Duration);
 }

@@ -20,7 +20,11 @@ use std::{
 
 use vatline_model::{
     ConnectionId, NodeId, TimelineId,
-    admin::{AdminRequest, server::ServerReport},
+    admin::{
+        AdminRequest,
+        server::ServerReport,
+        stage_times::{Stage, StageTimes},
+    },
 };
 use vatline_node::{Effect, FrameError, Node};
 use vatline_storage::{DataDirectory, LogBatch, LogHandle};
@@ -48,6 +52,7 @@ use crate::{
     reply_thread::ReplyThread,
     request_sampler::RequestSampler,
     sealed_id::IdKey,
+    stage_queue::StageQueue,
     step_meter::StepMeter,
     stored_version::StoredVersion,
 };
@@ -57,6 +62,14 @@ enum Phase {
     Serving,
     HandingOver,
     HandedOver,
+}
+
+/// The inputs since the last flush.
+#[derive(Default)]
+struct UnflushedInputs {
+    requests: StageQueue,
+    frame_bytes: StageQueue,
+    synced_records: StageQueue,
 }
 
 pub struct Shard {
@@ -98,14 +111,19 @@ pub struct Shard {
     step_meter: StepMeter,
     processor_meter: ProcessorMeter,
     report: ServerReport,
+    pub stage_times: StageTimes,
+    unflushed: UnflushedInputs,
     phase: Phase,
 }
 
 impl Shard {
     /// Reads the clock itself, because a time from before the arrival of `frame` would make its sender seem ahead.
     #[inline]
-    pub fn handle_frame(&mut self, sender: NodeId, frame: &[u8]) -> Result<(), FrameError> {
-        self.node.handle_frame(self.clock.advance_to(Instant::now()), sender, frame)
+    pub fn handle_frame(&mut self, queued_at: Instant, sender: NodeId, frame: &[u8]) -> Result<(), FrameError> {
+        let now = Instant::now();
+        self.stage_times[Stage::FrameMailbox].record_items(frame.len(), now - queued_at);
+        self.unflushed.frame_bytes.add_items(now, frame.len());
+        self.node.handle_frame(self.clock.advance_to(now), sender, frame)
     }
 
     /// See [`Node::find_serving_shard`].
@@ -174,6 +192,8 @@ impl Shard {
         }
         let now = Instant::now();
         self.node.record_step_time(pacer.get_iteration_time(now));
+        self.report.shard_iterations_total += 1;
+        self.report.shard_paused_seconds_total = pacer.get_paused_time().as_secs_f64();
         self.step_meter.end_iteration(now, &mut self.report);
         if let Some(score) = self.processor_meter.poll_score(now) {
             self.node.set_processor_score(score);
@@ -246,12 +266,17 @@ impl Shard {
             Flush::Log => node.flush_log(perform),
             Flush::All => {
                 node.flush_outputs(clock.advance_to(now), perform);
+                let flushed_at = Instant::now();
+                self.report.shard_flushes_total += 1;
+                self.stage_times[Stage::RequestIteration] += self.unflushed.requests.finish_items(flushed_at);
+                self.stage_times[Stage::FrameIteration] += self.unflushed.frame_bytes.finish_items(flushed_at);
+                self.stage_times[Stage::LogIteration] += self.unflushed.synced_records.finish_items(flushed_at);
                 // Sockets come first, because a follower's round trip and sync take longer than the local sync. A busy
                 // node is itself a follower in every flush, and has many sockets to write.
                 if pacer.is_busy() {
                     batches.drain(..).for_each(|batch| self.disk.append_log(batch));
                 }
-                outlet.flush(now, pacer.get_client_interval());
+                outlet.flush(flushed_at, pacer.get_client_interval());
             }
         }
         batches.drain(..).for_each(|batch| self.disk.append_log(batch));
@@ -274,7 +299,12 @@ impl Shard {
     fn handle_input(&mut self, input: Input, outlet: &mut impl Outlet) -> anyhow::Result<()> {
         let (node, now) = (&mut self.node, self.clock.read_now());
         match input {
-            Input::LogSynced { durable_sequence, duration, byte_count } => {
+            Input::LogSynced { durable_sequence, duration, byte_count, queue_time, synced_at } => {
+                let (taken_at, record_count) = (Instant::now(), queue_time.item_count as usize);
+                self.stage_times[Stage::LogQueue] += queue_time;
+                self.stage_times[Stage::LogWrite].record_items(record_count, duration);
+                self.stage_times[Stage::LogCompletion].record_items(record_count, taken_at - synced_at);
+                self.unflushed.synced_records.add_items(taken_at, record_count);
                 self.report.log_syncs_total += 1;
                 self.report.log_sync_seconds_total += duration.as_secs_f64();
                 self.report.log_written_bytes_total += byte_count as u64;

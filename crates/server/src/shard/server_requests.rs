@@ -67,6 +67,8 @@ impl Shard {
             Phase::Serving => node.directory().find_unready_reason(node.replicator()),
             _ => Some("the node is stopping".to_owned()),
         };
+        let mut stages = Default::default();
+        self.stage_times.add_to_report(&mut stages);
         ShardReport {
             node: node.get_report(self.clock.read_now()),
             archive: self.disk.archive.get_archiver().map(|archiver| archiver.get_report()),
@@ -78,6 +80,8 @@ impl Shard {
                 unready_reason,
                 protocol_thread_cpu_seconds_total: process::get_thread_cpu_seconds(),
                 shard_cpu_seconds: vec![process::get_thread_cpu_seconds()],
+                shard_run_queue_seconds_total: process::get_thread_run_queue_seconds(),
+                stages,
                 log_retained_bytes: self.log.get_retained_bytes(),
                 background_thread_count: self.background.get_thread_count(),
                 stuck_executions_total: self.background.get_stuck_count(),

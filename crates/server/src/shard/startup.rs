@@ -124,6 +124,8 @@ impl ShardPlan {
             step_meter: StepMeter::new(Instant::now()),
             processor_meter: ProcessorMeter::default(),
             report: ServerReport::default(),
+            stage_times: Default::default(),
+            unflushed: Default::default(),
             phase: Phase::Serving,
         })
     }

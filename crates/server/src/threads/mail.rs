@@ -41,6 +41,10 @@ impl FrameBatch {
         self.lengths.push((peer, frame.len()));
     }
 
+    pub fn get_byte_count(&self) -> usize {
+        self.bytes.len()
+    }
+
     pub fn is_empty(&self) -> bool {
         self.lengths.is_empty()
     }
@@ -103,7 +107,8 @@ pub fn estimate_response_bytes(response: &Response) -> usize {
 
 /// To a shard.
 pub enum Mail {
-    Batch(InputBatch),
+    /// With the time at which it was sent.
+    Batch(InputBatch, Instant),
     Notice(Notice),
     Stop,
 }
@@ -117,6 +122,7 @@ pub enum Output {
         /// For [`Mailbox::release_responses`].
         response_bytes: usize,
         client_interval: Duration,
+        flushed_at: Instant,
     },
     Event(ShardEvent),
     /// Stops the node with this error.
@@ -171,7 +177,7 @@ impl Mailbox {
             for (total_bytes, byte_count) in self.request_bytes.iter().zip(batch.request_bytes) {
                 total_bytes.fetch_add(byte_count, Ordering::Relaxed);
             }
-            self.inbox.send_input(Mail::Batch(mem::take(batch)));
+            self.inbox.send_input(Mail::Batch(mem::take(batch), Instant::now()));
         }
     }
 
@@ -240,7 +246,9 @@ mod tests {
         }
         mailbox.inbox.take_inputs(&mut mail);
         assert_eq!(mail.len(), 32);
-        let Mail::Batch(InputBatch { frames, requests, .. }) = mail.swap_remove(0) else { panic!("expected a batch") };
+        let Mail::Batch(InputBatch { frames, requests, .. }, _) = mail.swap_remove(0) else {
+            panic!("expected a batch")
+        };
         assert!(frames.iter().eq([(NodeId(2), text.as_bytes())]) && !mailbox.has_room_after(&batch, &request));
         mailbox.release_frames(&frames);
         mailbox.release_requests(requests.iter());

@@ -21,6 +21,7 @@ use anyhow::Context;
 use vatline_directory::select_shard_index;
 use vatline_model::{
     ConnectionId, ErrorCode, Failure, NodeId,
+    admin::stage_times::{Stage, StageTime},
     client::{RequestBody, Response, ResponseBody},
 };
 use vatline_node::FrameError;
@@ -36,6 +37,7 @@ use crate::{
     inbox::Inbox,
     pacing::Pacer,
     shard::{ClientRequest, Notice, Outlet, Route, ShardPlan},
+    stage_queue::StageQueue,
 };
 
 pub struct ShardThreads {
@@ -43,6 +45,9 @@ pub struct ShardThreads {
     mailboxes: Arc<[Mailbox]>,
     /// What each shard gets at the end of the host's iteration.
     batches: Vec<InputBatch>,
+    /// The contents of `batches`.
+    unsent_frame_bytes: StageQueue,
+    unsent_requests: StageQueue,
     /// The responses of the host's own.
     responses: Vec<(ConnectionId, Response)>,
     inbox: Inbox<Output>,
@@ -59,6 +64,8 @@ impl ShardThreads {
             active_count: plans[0].shard_counts.active,
             mailboxes: plans.iter().map(|plan| Mailbox::new(&plan.options.memory)).collect(),
             batches: plans.iter().map(|_| InputBatch::default()).collect(),
+            unsent_frame_bytes: StageQueue::default(),
+            unsent_requests: StageQueue::default(),
             responses: Vec::new(),
             inbox,
             outputs: Vec::new(),
@@ -85,7 +92,8 @@ impl Shards for ShardThreads {
         self.mailboxes.len() as u8
     }
 
-    fn deliver_frame(&mut self, sender: NodeId, shard_index: u8, frame: &[u8]) -> Result<(), FrameError> {
+    fn deliver_frame(&mut self, now: Instant, sender: NodeId, shard_index: u8, frame: &[u8]) -> Result<(), FrameError> {
+        self.unsent_frame_bytes.add_items(now, frame.len());
         self.batches[usize::from(shard_index)].frames.push_frame(sender, frame);
         Ok(())
     }
@@ -103,6 +111,7 @@ impl Shards for ShardThreads {
         } else if let request = QueuedRequest::new(now, request)
             && mailbox.has_room_after(batch, &request)
         {
+            self.unsent_requests.add_items(now, 1);
             return batch.push_request(request);
         } else {
             let message = format!("shard_index={shard_index} has a backlog of unread requests");
@@ -125,10 +134,16 @@ impl Shards for ShardThreads {
 
     fn run_iteration(&mut self, pacer: &mut Pacer, host: &mut impl Outlet) -> anyhow::Result<()> {
         self.mailboxes.iter().zip(&mut self.batches).for_each(|(mailbox, batch)| mailbox.send_batch(batch));
+        let sent_at = Instant::now();
+        host.record_stage_time(Stage::FrameDispatch, self.unsent_frame_bytes.finish_items(sent_at));
+        host.record_stage_time(Stage::RequestDispatch, self.unsent_requests.finish_items(sent_at));
+        let (mut frame_time, mut response_time) = (StageTime::default(), StageTime::default());
         self.inbox.take_inputs(&mut self.outputs);
         for output in self.outputs.drain(..) {
             match output {
-                Output::Batch { sender, frames, responses, response_bytes, client_interval } => {
+                Output::Batch { sender, frames, responses, response_bytes, client_interval, flushed_at } => {
+                    frame_time.record_items(frames.get_byte_count(), sent_at - flushed_at);
+                    response_time.record_items(responses.len(), sent_at - flushed_at);
                     frames.iter().for_each(|(recipient, frame)| host.send_frame(sender, recipient, frame));
                     responses.into_iter().for_each(|(connection, response)| host.send_response(connection, response));
                     self.mailboxes[usize::from(sender.shard_index())].release_responses(response_bytes);
@@ -140,7 +155,9 @@ impl Shards for ShardThreads {
         }
         self.responses.drain(..).for_each(|(connection, response)| host.send_response(connection, response));
         let client_interval = self.client_intervals.iter().sum::<Duration>() / u32::from(self.get_count());
-        host.flush(Instant::now(), client_interval.max(pacer.get_client_interval()));
+        host.record_stage_time(Stage::FrameOutput, frame_time);
+        host.record_stage_time(Stage::ResponseOutput, response_time);
+        host.flush(sent_at, client_interval.max(pacer.get_client_interval()));
         Ok(())
     }
 

@@ -11,6 +11,7 @@ use std::{
 use anyhow::anyhow;
 use vatline_model::{
     ConnectionId, ErrorCode, Failure, NodeId,
+    admin::stage_times::Stage,
     client::{RequestBody, Response, ResponseBody},
 };
 
@@ -62,7 +63,7 @@ impl Outlet for ShardLoop {
         self.host_inbox.send_input(Output::Event(event));
     }
 
-    fn flush(&mut self, _now: Instant, client_interval: Duration) {
+    fn flush(&mut self, now: Instant, client_interval: Duration) {
         if !self.frames.is_empty() || !self.responses.is_empty() {
             let (frames, responses) = (mem::take(&mut self.frames), mem::take(&mut self.responses));
             let response_bytes = mem::take(&mut self.response_bytes);
@@ -73,6 +74,7 @@ impl Outlet for ShardLoop {
                 responses,
                 response_bytes,
                 client_interval,
+                flushed_at: now,
             });
         }
         self.mailboxes.iter().zip(&mut self.batches).for_each(|(mailbox, batch)| mailbox.send_batch(batch));
@@ -126,14 +128,14 @@ impl ShardLoop {
             self.mailbox().inbox.take_inputs(&mut mail);
             for mail in mail.drain(..) {
                 match mail {
-                    Mail::Batch(batch) => {
+                    Mail::Batch(batch, sent_at) => {
                         for (sender, frame) in batch.frames.iter() {
-                            if let Err(error) = shard.handle_frame(sender, frame) {
+                            if let Err(error) = shard.handle_frame(sent_at, sender, frame) {
                                 tracing::warn!(%sender, %error, "ignoring the rest of a frame");
                             }
                         }
                         self.mailbox().release_frames(&batch.frames);
-                        requests.extend(batch.requests);
+                        requests.extend(batch.requests.into_iter().map(|request| (sent_at, request)));
                     }
                     Mail::Notice(notice) => shard.handle_notice(notice),
                     Mail::Stop => return Ok(()),
@@ -141,10 +143,7 @@ impl ShardLoop {
             }
             self.handle_requests(shard, &mut requests);
             shard.run_iteration(&mut pacer, self)?;
-            let pause = pacer.end_iteration(Instant::now());
-            if !pause.is_zero() {
-                thread::sleep(pause);
-            }
+            pacer.pause_thread();
             let timeout = if requests.is_empty() {
                 shard.prepare_to_wait()
             } else if self.can_handle_request() {
@@ -163,7 +162,8 @@ impl ShardLoop {
         self.mailbox().has_room_for_response(self.response_bytes)
     }
 
-    fn handle_requests(&mut self, shard: &mut Shard, requests: &mut VecDeque<QueuedRequest>) {
+    /// Each of `requests` has the time at which it entered the mailbox.
+    fn handle_requests(&mut self, shard: &mut Shard, requests: &mut VecDeque<(Instant, QueuedRequest)>) {
         let mut deadline = None;
         while !requests.is_empty()
             && self.can_handle_request()
@@ -171,10 +171,11 @@ impl ShardLoop {
             && now < *deadline.get_or_insert(now + REQUEST_TIME_BUDGET)
         {
             let count = requests.len().min(REQUEST_QUANTUM);
-            self.mailbox().release_requests(requests.range(..count));
-            requests
-                .drain(..count)
-                .for_each(|queued| self.handle_request(shard, now, queued.arrived_at, queued.request));
+            self.mailbox().release_requests(requests.range(..count).map(|(_, request)| request));
+            for (sent_at, queued) in requests.drain(..count) {
+                shard.stage_times[Stage::RequestMailbox].record_items(1, now - sent_at);
+                self.handle_request(shard, now, queued.arrived_at, queued.request);
+            }
         }
     }
 

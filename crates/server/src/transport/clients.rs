@@ -83,6 +83,7 @@ impl Transport {
             let message = format!("unread_response_bytes={output_bytes} exceeds max_bytes={MAX_OUTPUT_BYTES}");
             self.close_connection(id, &StreamError::Protocol(message));
         } else {
+            self.new_response_count += 1;
             self.queue_write(id);
         }
     }

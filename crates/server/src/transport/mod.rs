@@ -39,7 +39,14 @@ use mio::{
 };
 use slab::Slab;
 use vatline_link::{PacketKind, Side};
-use vatline_model::{ClusterVersion, ConnectionId, NodeId, admin::server::TransportReport, client::Request};
+use vatline_model::{
+    ClusterVersion, ConnectionId, NodeId,
+    admin::{
+        server::TransportReport,
+        stage_times::{Stage, StageTimes},
+    },
+    client::Request,
+};
 
 pub use self::clients::CONNECTION_STATE_BYTES;
 use self::{
@@ -54,7 +61,7 @@ use self::{
 };
 use crate::{
     certificates::NodeTls, config::NetworkConfig, credential::CredentialDigest, process::get_connection_quota,
-    stored_version::StoredVersion,
+    stage_queue::StageQueue, stored_version::StoredVersion,
 };
 
 const LISTENER_TOKEN: Token = Token(usize::MAX);
@@ -128,6 +135,8 @@ struct Connection {
     keepalive_interval: Duration,
     /// The cluster version that has been sent to a peer.
     announced_version: ClusterVersion,
+    /// The first flush that has not written all frames for a peer.
+    backlog_start: Option<Instant>,
 }
 
 pub struct Transport {
@@ -172,6 +181,10 @@ pub struct Transport {
     last_sweep_at: Instant,
     last_buffer_release_at: Instant,
     report: TransportReport,
+    pub stage_times: StageTimes,
+    /// The responses since the last flush.
+    new_response_count: usize,
+    unsent_responses: StageQueue,
 }
 
 fn get_index(id: ConnectionId) -> usize {
@@ -231,6 +244,9 @@ impl Transport {
             last_sweep_at: now,
             last_buffer_release_at: now,
             report: TransportReport::default(),
+            stage_times: StageTimes::default(),
+            new_response_count: 0,
+            unsent_responses: StageQueue::default(),
         })
     }
 
@@ -324,7 +340,9 @@ impl Transport {
     pub fn flush_paced(&mut self, now: Instant, client_interval: Duration) {
         self.send_watch_results(now);
         self.next_client_write_at = self.next_client_write_at.min(now + client_interval);
-        if now >= self.next_client_write_at && !self.writable_clients.is_empty() {
+        self.unsent_responses.add_items(now, mem::take(&mut self.new_response_count));
+        let is_writing_clients = now >= self.next_client_write_at && !self.writable_clients.is_empty();
+        if is_writing_clients {
             self.next_client_write_at = now + client_interval;
             self.writable.append(&mut self.writable_clients);
         }
@@ -333,22 +351,26 @@ impl Transport {
         writable.retain(|&id| {
             let has_frames = self.find_connection(id).is_some_and(|connection| !connection.stream.output.is_empty());
             if has_frames {
-                self.write_connection(id);
+                self.write_connection(id, now);
             }
             !has_frames
         });
-        writable.drain(..).for_each(|id| self.write_connection(id));
+        if is_writing_clients {
+            self.stage_times[Stage::ResponseWrite] += self.unsent_responses.finish_items(Instant::now());
+        }
+        writable.drain(..).for_each(|id| self.write_connection(id, now));
         writable.append(&mut self.writable);
         self.writable = writable;
     }
 
-    fn write_connection(&mut self, id: ConnectionId) {
-        let Self { connections, datagrams, report, .. } = self;
+    fn write_connection(&mut self, id: ConnectionId, flushed_at: Instant) {
+        let Self { connections, datagrams, report, stage_times, .. } = self;
         let Some(connection) = connections.get_mut(get_index(id)).filter(|connection| connection.id == id) else {
             return;
         };
         connection.is_queued_for_write = false;
-        let result = connection.stream.write_socket(Instant::now(), |kind, destination, packet| {
+        let (now, queued_bytes) = (Instant::now(), connection.stream.output.len());
+        let result = connection.stream.write_socket(now, |kind, destination, packet| {
             // The link treats a failure as a lost packet.
             if datagrams.socket.as_ref().is_some_and(|socket| socket.send_to(packet, destination).is_ok()) {
                 report.socket_writes_total += 1;
@@ -360,6 +382,12 @@ impl Transport {
                 }
             }
         });
+        if let Role::Peer(_) = connection.role {
+            let (queued_at, remaining_bytes) =
+                (connection.backlog_start.unwrap_or(flushed_at), connection.stream.output.len());
+            stage_times[Stage::FrameWrite].record_items(queued_bytes - remaining_bytes, now - queued_at);
+            connection.backlog_start = (remaining_bytes > 0).then_some(queued_at);
+        }
         match result {
             Ok(byte_count) => {
                 report.socket_writes_total += u64::from(byte_count > 0);
@@ -461,6 +489,7 @@ impl Transport {
             is_queued_for_write: false,
             is_recently_read: false,
             announced_version: ClusterVersion::FIRST,
+            backlog_start: None,
             keepalive_interval: self.config.keepalive_interval,
         });
         Ok(id)
@@ -493,6 +522,10 @@ impl Transport {
             }
             self.report.socket_reads_total += 1;
             self.report.received_bytes_total += byte_count as u64;
+        }
+        if let Some(link) = &mut connection.stream.link {
+            let stage = if let Role::Peer(_) = connection.role { Stage::FrameTransit } else { Stage::RequestTransit };
+            self.stage_times[stage] += link.take_transit_time();
         }
         match connection.role {
             Role::Peer(peer) => self.dispatch_peer_frames(id, peer, is_reading_socket, handler),
