@@ -2,7 +2,7 @@
 
 use vatline_model::{ErrorCode, Failure, client::ResponseBody};
 
-use super::{Call, Executor, Kind, Origin, Phase, Transaction};
+use super::{Call, Executor, Kind, Origin, Phase, Query, Transaction};
 use crate::{channel::ChannelId, claim::Claim, context::Context, outcomes::Verdict};
 
 /// Whether an answer can leave now.
@@ -143,7 +143,7 @@ impl Executor {
             context.leaders.get_mut(&transaction.get_root()).filter(|leader| leader.epoch == transaction.epoch);
         match transaction.kind {
             Kind::Call(Call { origin: Origin::Client(requester) | Origin::Outcome(requester), .. })
-            | Kind::Query { requester } => match durability {
+            | Kind::Query(Query::Client(requester)) => match durability {
                 Durability::Durable => context.services.respond(requester, body),
                 Durability::Proposed => {
                     leader.expect("the root's rows were just used").respond_after_commit(
@@ -158,10 +158,10 @@ impl Executor {
             Kind::Call(Call { origin: Origin::Upgrade { requester, round }, .. }) => {
                 self.finish_upgrade(context, (requester, round), transaction.invocation.arguments, body)
             }
-            Kind::Call(Call { origin: Origin::Scan, .. }) | Kind::ScanQuery => {
+            Kind::Call(Call { origin: Origin::Scan, .. }) | Kind::Query(Query::Scan) => {
                 self.scan_results.push((transaction.id, body))
             }
-            Kind::LiveQuery(execution) => context.services.live_results.push((execution, body)),
+            Kind::Query(Query::Subscription(execution)) => context.services.live_results.push((execution, body)),
             Kind::Call(Call { origin: Origin::Delivery, claim, .. }) => {
                 if let (Some(leader), Some(source)) = (leader, claim.get_channel())
                     && let Some(next) = leader.take_next_message(context.services, context.host, source)

@@ -5,6 +5,7 @@ use std::{sync::Arc, time::Duration};
 use vatline_commit::stream::Stream;
 use vatline_model::TransactionId;
 
+use super::stages::Stage;
 use crate::{
     Requester,
     admission::ByteShare,
@@ -43,6 +44,7 @@ pub(super) enum Origin {
 pub(super) struct Call {
     pub origin: Origin,
     pub claim: Claim,
+    pub next_stage: Stage,
     /// Empty unless the caller chose the id. The claim has only its digest.
     pub idempotency_key: String,
     /// An attempt that included it may still commit.
@@ -67,6 +69,7 @@ impl Call {
         Self {
             origin,
             claim,
+            next_stage: Stage::Deduplicate,
             idempotency_key: String::new(),
             is_in_doubt: false,
             is_confirming_limit: false,

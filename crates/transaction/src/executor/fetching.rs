@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, time::Duration};
 
 use vatline_model::{ErrorCode, Failure, Lane, Row, TimelineId};
 
-use super::{Executor, JobId, Phase, Transaction, requests::describe_unavailable, round::Round};
+use super::{Executor, JobId, Phase, Transaction, requests::describe_unavailable, round::Round, stages::Stage};
 use crate::{
     Host, Output,
     cells::Needs,
@@ -74,6 +74,9 @@ impl Executor {
         }
         let mut round = Round::new(context.host, &self.fetch_window, fetches.len());
         round.blocking_timeline = needs.blocking_timeline;
+        if transaction.lane == Lane::Inline && transaction.reads.snapshot_read.is_none() {
+            round.next_stage = Stage::Execute;
+        }
         for (timeline, (mut fetch, is_needed)) in fetches {
             if transaction.reserves_fetches() {
                 transaction.reserve_fetch(context, timeline, &mut fetch);
@@ -228,6 +231,7 @@ impl Executor {
             return self.resume(context, transaction);
         }
         if !transaction.job.end_wait() {
+            transaction.as_call_mut().into_iter().for_each(|call| call.next_stage = round.next_stage);
             return self.resume(context, transaction);
         }
         let fetched = Some(transaction.reads.cache.take_contents());

@@ -1,14 +1,15 @@
 //! Runs transactions from their arrival to their answer.
 //!
-//! A transaction is never suspended inside application code. Whenever something that it waits for arrives, it goes
-//! through [`Executor::advance`] again: look for an existing outcome, execute, and then fetch
-//! what was missing, commit, or join a stream. Retries, duplicates and recovery after a lost message are all that one path.
+//! A transaction is never suspended inside application code. It passes through the [`stages`]: it executes, and then fetches what
+//! was missing and executes again, or commits. Retries, duplicates and recovery after a lost message all return to its deduplication.
 
-mod advance;
 mod answers;
 mod attempts;
 mod background;
 mod call;
+mod commits;
+mod deduplication;
+mod execution;
 mod fetch_window;
 mod fetching;
 mod guesses;
@@ -21,6 +22,7 @@ pub(crate) mod logged_ids;
 mod long_queries;
 mod permits;
 mod phase_times;
+mod queries;
 mod query_order;
 mod reads;
 mod repeats;
@@ -34,6 +36,7 @@ mod scheduling;
 mod slow_calls;
 mod snapshot_reads;
 mod source;
+mod stages;
 mod stalled_handlers;
 mod streaming;
 mod transaction;
@@ -60,6 +63,7 @@ use self::{
     call::{Call, Origin},
     guesses::{Guesses, Guessing},
     job_queue::JobQueue,
+    queries::Query,
     scheduling::{QueuedTurn, create_turn_queue},
     transaction::{Kind, Phase, Transaction},
 };

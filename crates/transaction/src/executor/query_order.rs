@@ -15,12 +15,11 @@ use super::{
     Executor, Transaction,
     round::{Round, fetch_lock_set},
     snapshot_reads::{SnapshotRead, SnapshotStep},
+    stages::Completion,
 };
 use crate::{
-    cells::{Footprint, Footprints, MAX_FETCH_COST, Needs, Workspace},
+    cells::{Footprint, Footprints, MAX_FETCH_COST, Needs},
     context::Context,
-    leader::Freshness,
-    outcomes::Verdict,
     read_order::ValidationRequest,
     timeouts::Timeouts,
     wire::FetchMode,
@@ -50,14 +49,21 @@ impl SnapshotRead {
     }
 }
 
+impl Transaction {
+    /// Returns true if `completion`, which no commit validates, comes from a snapshot whose order is not proven.
+    pub(super) fn needs_order_proof(&self, completion: &Completion) -> bool {
+        // Reservations for each call that needs a lost timeline would delay the calls that do not.
+        !completion.is_unavailable() && self.reads.snapshot_read.as_ref().is_some_and(|read| !read.is_ordered())
+    }
+}
+
 impl Executor {
     /// `workspace` is empty if the cells that led to `verdict` are unknown.
     pub(super) fn start_validation(
         &mut self,
         context: &mut Context,
         mut transaction: Box<Transaction>,
-        workspace: Workspace,
-        verdict: Verdict,
+        Completion { verdict, workspace, .. }: Completion,
     ) {
         transaction.reads.round += 1;
         let read = transaction.reads.snapshot_read.as_mut().expect("only a snapshot is validated");
@@ -94,7 +100,7 @@ impl Executor {
         let Some(read) = transaction.reads.get_active_snapshot() else { return Some(transaction) };
         match std::mem::take(&mut read.step) {
             SnapshotStep::Validating(verdict) if read.is_ordered() => {
-                self.submit(context, transaction, Workspace::default(), verdict, Freshness::Current)
+                self.submit(context, transaction, Completion::without_reads(verdict))
             }
             SnapshotStep::Validating(_) => self.restart_query(context, transaction),
             // One timeline can answer before it applies a commit for which another has waited. A second round gets later clock readings.

@@ -8,7 +8,7 @@ use std::{collections::BTreeMap, sync::Arc};
 use vatline_model::{Invocation, InvocationKind};
 use vatline_value::ClusterKey;
 
-use super::{Call, Kind, Origin, Phase, Transaction};
+use super::{Call, Kind, Origin, Phase, Query, Transaction};
 use crate::Transactions;
 
 /// Both maps are by [`crate::Requester::key_id`].
@@ -39,7 +39,7 @@ impl Transaction {
     #[inline]
     pub(super) fn has_replaced_token(&self, keys: &TokenKeys) -> bool {
         let (Kind::Call(Call { origin: Origin::Client(requester) | Origin::Outcome(requester), .. })
-        | Kind::Query { requester }) = &self.kind
+        | Kind::Query(Query::Client(requester))) = &self.kind
         else {
             return false;
         };

@@ -9,7 +9,7 @@ use vatline_model::{
     client::{CallKind, MAX_ACKNOWLEDGED_COUNT, ResponseBody},
 };
 
-use super::{Call, Executor, Kind, Origin, Phase, Transaction, background::JobState, reads::Reads};
+use super::{Call, Executor, Kind, Origin, Phase, Query, Transaction, background::JobState, reads::Reads};
 use crate::{
     ClientRequest, Requester,
     claim::{Claim, Retention},
@@ -139,7 +139,8 @@ impl Executor {
         timeout: Duration,
     ) {
         let Some(epoch) = context.require_leadership(requester, target.reference.timeline) else { return };
-        let transaction = self.create_transaction(context, epoch, target, Kind::Query { requester }, timeout);
+        let transaction =
+            self.create_transaction(context, epoch, target, Kind::Query(Query::Client(requester)), timeout);
         self.admit_transaction(context, transaction);
     }
 

@@ -11,7 +11,10 @@ use std::{
 
 use vatline_model::{RowAddress, TimelineId};
 
-use super::fetch_window::{FetchShare, FetchWindow};
+use super::{
+    fetch_window::{FetchShare, FetchWindow},
+    stages::Stage,
+};
 use crate::{
     Host,
     cells::{Fetched, Footprint, MAX_FETCH_COST, RowBase, SCAN_COST},
@@ -93,6 +96,8 @@ pub(super) struct Round {
     pub blocking_timeline: Option<TimelineId>,
     /// The replica count of each spare vat that is still missing.
     pub missing_vats: Vec<Option<u8>>,
+    /// Where a call continues when the round is complete.
+    pub next_stage: Stage,
 }
 
 impl Round {
@@ -107,6 +112,7 @@ impl Round {
             started_at: host.now.monotonic,
             blocking_timeline: None,
             missing_vats: Vec::new(),
+            next_stage: Stage::Deduplicate,
         }
     }
 

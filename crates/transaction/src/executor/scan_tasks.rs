@@ -3,10 +3,10 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use vatline_model::{Failure, InvocationKind, Lane, Reference, client::ResponseBody};
+use vatline_model::{InvocationKind, Lane, Reference, client::ResponseBody};
 
-use super::{Call, Executor, Kind, Origin, Target, Transaction};
-use crate::{cells::Workspace, claim::Claim, context::Context, leader::Freshness, wire::TaskId};
+use super::{Call, Executor, Kind, Origin, Query, Target, Transaction, stages::Completion};
+use crate::{claim::Claim, context::Context, leader::Freshness, wire::TaskId};
 
 const TASK_TIMEOUT: Duration = Duration::from_secs(120);
 
@@ -25,7 +25,7 @@ impl Executor {
     pub fn start_scan_task(&mut self, context: &mut Context, task: ScanTask) -> TaskId {
         let ScanTask { kind, object, method, arguments, claim } = task;
         let target = Target { kind, reference: object, method, arguments };
-        let kind = claim.map_or(Kind::ScanQuery, |claim| Kind::Call(Call::new(Origin::Scan, claim)));
+        let kind = claim.map_or(Kind::Query(Query::Scan), |claim| Kind::Call(Call::new(Origin::Scan, claim)));
         let epoch = context.leaders[&object.timeline].epoch;
         let transaction = self.create_transaction(context, epoch, target, kind, TASK_TIMEOUT);
         let id = transaction.id;
@@ -41,10 +41,9 @@ impl Executor {
         &mut self,
         context: &mut Context,
         transaction: Box<Transaction>,
-        workspace: &Workspace,
-        freshness: Freshness,
-        failure: Failure,
+        Completion { verdict, workspace, freshness }: Completion,
     ) {
+        let failure = verdict.expect_err("the task has failed");
         let has_current_reads = freshness == Freshness::Current && workspace.is_confined_to(transaction.get_root());
         if has_current_reads || transaction.forced_failure.is_some() {
             self.refuse(context, transaction, failure)

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use vatline_model::{ErrorCode, Failure, Lane, OverloadScope};
 
-use super::{Executor, Kind, Origin, Transaction};
+use super::{Executor, Kind, Origin, Query, Transaction};
 use crate::{
     Host, Settings,
     admission::{AdmissionRule, BURST_ALLOWANCE, FairQueue, FlowId, Overload, REVIEW_INTERVAL, Resource, WorkClass},
@@ -43,9 +43,9 @@ impl Transaction {
                 Origin::Delivery => WorkClass::Message,
                 Origin::Outcome(_) | Origin::Upgrade { .. } | Origin::Scan => WorkClass::Internal,
             },
-            Kind::Query { .. } => WorkClass::Query,
-            Kind::LiveQuery { .. } => WorkClass::Subscription,
-            Kind::ScanQuery => WorkClass::Internal,
+            Kind::Query(Query::Client(_)) => WorkClass::Query,
+            Kind::Query(Query::Subscription(_)) => WorkClass::Subscription,
+            Kind::Query(Query::Scan) => WorkClass::Internal,
         }
     }
 

@@ -61,7 +61,7 @@ impl Executor {
 
     /// Ends a handler that needs a lost timeline. A timer leaves its channel, and becomes a timer of the receiving vat.
     pub(super) fn defer_handler(&mut self, context: &mut Context, mut transaction: Box<Transaction>) {
-        // `advance` commits these in place of the failure, and the handler may then need no lost timeline.
+        // `submit_forced_failure` commits these in place of the failure, and the handler may then need no lost timeline.
         if !transaction.reads.listed_upgrades.is_empty() {
             transaction.forced_failure = Some(super::requests::describe_unavailable(transaction.get_root()));
             return self.resume(context, transaction);

@@ -8,6 +8,7 @@ use super::{
     background::JobState,
     call::{Call, Origin},
     permits::{Admission, PermitRequest},
+    queries::Query,
     reads::Reads,
     reservations::Reservations,
     round::Round,
@@ -15,7 +16,7 @@ use super::{
     upgrades::Upgrades,
 };
 use crate::{
-    Host, Requester,
+    Host,
     call_times::PhaseTimer,
     cells::Footprints,
     claim::{Claim, update_wall_time},
@@ -27,12 +28,7 @@ use crate::{
 pub(super) enum Kind {
     /// It ends with a commit that records its claim.
     Call(Call),
-    /// It reads a snapshot and logs nothing.
-    Query { requester: Requester },
-    /// Likewise, for a [`super::ScanTask`].
-    ScanQuery,
-    /// Likewise, for a subscription.
-    LiveQuery(Box<crate::live::LiveExecution>),
+    Query(Query),
 }
 
 #[derive(Debug)]
@@ -106,14 +102,14 @@ impl Transaction {
     pub fn as_call(&self) -> Option<&Call> {
         match &self.kind {
             Kind::Call(call) => Some(call),
-            Kind::Query { .. } | Kind::ScanQuery | Kind::LiveQuery(_) => None,
+            Kind::Query(_) => None,
         }
     }
 
     pub fn as_call_mut(&mut self) -> Option<&mut Call> {
         match &mut self.kind {
             Kind::Call(call) => Some(call),
-            Kind::Query { .. } | Kind::ScanQuery | Kind::LiveQuery(_) => None,
+            Kind::Query(_) => None,
         }
     }
 

@@ -1,0 +1,124 @@
+//! The stage in which a call records its verdict: in its root alone, by Paxos Commit, or in a stream.
+
+use std::sync::Arc;
+
+use vatline_model::{Failure, Row, RowAddress};
+
+use super::{Executor, Origin, Phase, Transaction, answers::Durability, stages::Completion};
+use crate::{
+    cells::{Footprint, Footprints},
+    context::Context,
+    leader::Freshness,
+    outcomes::Verdict,
+    router::Health,
+    wire::Refusal,
+};
+
+impl Executor {
+    pub(super) fn admit_commit(
+        &mut self,
+        context: &Context,
+        transaction: &mut Transaction,
+        written_bytes: usize,
+    ) -> Result<(), Failure> {
+        if transaction.as_call_mut().is_some_and(|call| std::mem::take(&mut call.is_confirming_limit)) {
+            transaction.check_deadline(context.host)?;
+        }
+        self.acquire_commit_bytes(&context.services.settings.memory, transaction, written_bytes)
+    }
+
+    pub(super) fn commit_call(
+        &mut self,
+        context: &mut Context,
+        mut transaction: Box<Transaction>,
+        completion: Completion,
+    ) {
+        if transaction.get_origin() == Some(Origin::Scan) && completion.verdict.is_err() {
+            return self.fail_scan_task(context, transaction, completion);
+        }
+        // The commit of a forced failure validates no read.
+        if transaction.forced_failure.is_some() && transaction.needs_order_proof(&completion) {
+            return self.start_validation(context, transaction, completion);
+        }
+        transaction.end_snapshot_reads();
+        let root = transaction.get_root();
+        if context.leaders.get(&root).is_none_or(|leader| leader.epoch != transaction.epoch) {
+            return self.interrupt(context, transaction);
+        }
+        let Completion { verdict, mut workspace, freshness } = completion;
+        let (call, invocation) = (transaction.as_call().expect("a query does not commit"), &transaction.invocation);
+        call.claim.record_verdict(context.host.engine, &mut workspace, invocation, &call.idempotency_key, &verdict);
+        if workspace.is_confined_to(root) {
+            let footprint = workspace.into_footprint(freshness == Freshness::Unknown);
+            return self.commit_in_root(context, transaction, verdict, footprint, freshness);
+        }
+        let inputs = workspace.list_inputs();
+        self.submit_footprints(context, transaction, verdict, workspace.into_footprints(), inputs);
+    }
+
+    /// The root must be in the transaction's epoch.
+    fn commit_in_root(
+        &mut self,
+        context: &mut Context,
+        mut transaction: Box<Transaction>,
+        verdict: Verdict,
+        footprint: Footprint,
+        freshness: Freshness,
+    ) {
+        let (root, priority) = (transaction.get_root(), transaction.priority);
+        let leader = context.leaders.get_mut(&root).expect("the caller has checked the epoch");
+        let Err(refusal) = leader.check_footprint(context.services, context.host, &footprint, priority, freshness)
+        else {
+            leader.commit_directly(context.services, context.host, &footprint);
+            let console_lines = std::mem::take(&mut transaction.console_lines);
+            leader.publish_after_commit(context.services, context.host, console_lines);
+            context.services.counters.single_timeline_commits_total += u64::from(verdict.is_ok());
+            return self.answer_with_verdict(context, transaction, verdict, Durability::Proposed);
+        };
+        let footprints = [(root, Arc::new(footprint))].into();
+        match self.find_stream(context, &transaction, &footprints).filter(|_| matches!(refusal, Refusal::Conflict(_))) {
+            Some(destination) => self.join_stream(context, transaction, destination, footprints, Vec::new()),
+            None => {
+                // A reservation that shares the locks of a stream would be granted at once, and the retry would spin.
+                transaction.expect_call().stream_history.last_submission = None;
+                self.retry_commit(context, transaction, verdict, &footprints, vec![(root, refusal)])
+            }
+        }
+    }
+
+    /// Starts a commit that takes more than one step. The root must be in the transaction's epoch.
+    pub(super) fn submit_footprints(
+        &mut self,
+        context: &mut Context,
+        transaction: Box<Transaction>,
+        verdict: Verdict,
+        footprints: Footprints,
+        inputs: Vec<(RowAddress, Row)>,
+    ) {
+        if transaction.has_replaced_token(&context.services.token_keys) {
+            return self.interrupt(context, transaction);
+        }
+        // Every participant is checked, so that their probes run in parallel.
+        let mut unhealthy_timeline = None;
+        for &timeline in footprints.keys() {
+            if context.services.router.check_health(context.host, timeline) != Health::Healthy {
+                unhealthy_timeline = unhealthy_timeline.or(Some(timeline));
+            }
+        }
+        if let Some(timeline) = unhealthy_timeline {
+            return self.wait_for_timeline(context, transaction, timeline);
+        }
+        match self.find_stream(context, &transaction, &footprints) {
+            Some(destination) => self.join_stream(context, transaction, destination, footprints, inputs),
+            None => {
+                let timelines = footprints.keys().copied();
+                let Some(mut transaction) = self.acquire_leaders(context, transaction, timelines) else { return };
+                transaction.expect_call().stream_history.last_submission = None;
+                match self.start_attempt(context, &transaction, &footprints) {
+                    Ok(()) => self.suspend(context, transaction, Phase::Committing { verdict, footprints }),
+                    Err(refusals) => self.retry_commit(context, transaction, verdict, &footprints, refusals),
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,248 @@
+//! The stage in which a transaction runs its method, and the choice of the stage that follows.
+
+use vatline_model::{Execution, InvocationKind, Lane, RowAddress, TimelineId};
+
+use super::{Executor, Guessing, Phase, Transaction, reads::Reads, source::LocalSource, stages::Completion};
+use crate::{
+    Output,
+    cells::{Needs, Workspace},
+    claim::{Claim, execute_turn},
+    context::Context,
+    leader::Freshness,
+    router::Health,
+};
+
+impl Executor {
+    /// `freshness` is that of its deduplication. Unless it is current, a commit in the root alone checks the id again.
+    pub(super) fn execute_call(
+        &mut self,
+        context: &mut Context,
+        call: Box<Transaction>,
+        claim: Claim,
+        freshness: Freshness,
+    ) {
+        // Its entry cannot be withdrawn if a deploy has returned before it began.
+        let has_lease = context.host.timelines.has_deploy_lease(call.get_root(), call.started_at);
+        let Some(mut call) = self.check_execution(context, call, has_lease) else { return };
+        if let Some(commit) = call.expect_call().pending_commit.take() {
+            let (verdict, footprints) = *commit;
+            return self.submit_footprints(context, call, verdict, footprints, Vec::new());
+        }
+        let Some(call) = self.start_execution(context, call) else { return };
+        if call.lane == Lane::Background {
+            self.start_job(context, call)
+        } else if call.reads.snapshot_read.is_some() {
+            self.execute_on_snapshot(context, call)
+        } else {
+            self.execute_on_latest_rows(context, call, claim, freshness)
+        }
+    }
+
+    /// Returns the transaction if its client still waits, and this node has the code that it must run.
+    pub(super) fn check_execution(
+        &mut self,
+        context: &mut Context,
+        mut transaction: Box<Transaction>,
+        has_deploy_lease: bool,
+    ) -> Option<Box<Transaction>> {
+        if let Err(failure) = transaction.check_deadline(context.host) {
+            self.refuse(context, transaction, failure);
+            return None;
+        }
+        if transaction.is_execution_outdated(context.host) {
+            transaction.discard_results();
+        }
+        if has_deploy_lease && context.host.has_required_deploy()
+            || transaction.invocation.kind == InvocationKind::DryRun
+        {
+            return Some(transaction);
+        }
+        self.suspend(context, transaction, Phase::Sleeping);
+        None
+    }
+
+    /// Returns the transaction with the time and the deploy of its next execution, unless it must first repair its snapshot.
+    pub(super) fn start_execution(
+        &mut self,
+        context: &mut Context,
+        mut transaction: Box<Transaction>,
+    ) -> Option<Box<Transaction>> {
+        if transaction.reads.is_inconsistent() {
+            self.refresh_snapshot(context, transaction);
+            return None;
+        }
+        transaction.begin_execution(context.host);
+        // The commit timestamp bounds the recorded time, also on a node whose own clock is behind.
+        let wall = context.host.timelines.get_wall_time(context.host.now);
+        context.services.clock.follow_wall_time(vatline_model::Now { wall, ..context.host.now });
+        Some(transaction)
+    }
+
+    pub(super) fn execute_on_snapshot(&mut self, context: &mut Context, mut transaction: Box<Transaction>) {
+        let busy_time = context.host.engine.get_busy_time();
+        let (execution, workspace) = self.execute_query(context, &mut transaction);
+        let duration = context.host.engine.get_busy_time() - busy_time;
+        transaction.phase_timer.record_execution(context.host.now.monotonic, duration);
+        if execution == Execution::Incomplete && !transaction.is_query() && transaction.can_join_stream() {
+            self.pin_hot_rows(context, &mut transaction, &workspace);
+        }
+        self.handle_execution(context, transaction, execution, workspace, Freshness::Unknown);
+    }
+
+    fn execute_on_latest_rows(
+        &mut self,
+        context: &mut Context,
+        mut call: Box<Transaction>,
+        claim: Claim,
+        freshness: Freshness,
+    ) {
+        let Transaction { invocation, reads: Reads { cache, pinned_rows, guessing, loads, .. }, .. } = &mut *call;
+        let freshness = if pinned_rows.is_empty() { freshness } else { Freshness::Unknown };
+        let (mut sequencer, busy_time) = (None, context.host.engine.get_busy_time());
+        context.services.counters.executions_total += 1;
+        let root_object = context.host.placement.get_root_object();
+        let mut source = LocalSource {
+            leaders: &*context.leaders,
+            timelines: context.host.timelines,
+            placement: context.host.placement,
+            pinned_rows,
+            fetched: cache,
+            loads,
+            read_bytes: 0,
+            hot_hints: &self.hot_hints,
+            sequencer: &mut sequencer,
+            now: context.host.now,
+            guesses: (*guessing == Guessing::Allowed).then_some((&self.guesses, &invocation.method)),
+        };
+        let (mut execution, mut workspace) =
+            execute_turn(context.host.engine, invocation, Some(&claim), root_object, &mut source);
+        call.phase_timer.record_execution(context.host.now.monotonic, context.host.engine.get_busy_time() - busy_time);
+        if call.probe_execution(context, &execution, &workspace) {
+            return self.wait_for_rows(context, call);
+        }
+        if !workspace.guessed_objects.is_empty() {
+            let can_fetch = call.reads.incomplete_count == 0 && call.reads.is_prefetching;
+            let missing = self.check_guesses(context, &execution, &workspace);
+            let Some(missing) = missing.filter(|missing| missing.is_empty() || can_fetch) else {
+                self.guesses.record_failure(&call.invocation.method);
+                call.reads.guessing = Guessing::Ended;
+                return self.execute_call(context, call, claim, freshness);
+            };
+            if missing.is_empty() {
+                call.reads.guessing = Guessing::Used;
+            } else {
+                workspace.needs = Needs::default();
+                workspace.needs.rows.extend(missing.into_iter().map(|address| (address, false)));
+                execution = Execution::Incomplete;
+            }
+        } else if !workspace.remote_objects.is_empty() && execution != Execution::Incomplete {
+            self.guesses.record_fetches(&call.invocation.method, &workspace, &call.reads.cache);
+        }
+        if execution == Execution::Incomplete && call.can_join_stream() {
+            let Some(admitted) = self.prepare_stream(context, call, &workspace, sequencer) else { return };
+            call = admitted;
+        }
+        self.handle_execution(context, call, execution, workspace, freshness);
+    }
+
+    /// Follows the incomplete execution in `workspace`, which has asked for a hot row of `sequencer` if that is given. Returns
+    /// the call if it may fetch.
+    fn prepare_stream(
+        &mut self,
+        context: &mut Context,
+        mut call: Box<Transaction>,
+        workspace: &Workspace,
+        sequencer: Option<TimelineId>,
+    ) -> Option<Box<Transaction>> {
+        self.pin_hot_rows(context, &mut call, workspace);
+        // A call that its stream would refuse must not cost a round of fetches first.
+        match sequencer.filter(|_| self.hot_hints.is_method_streamed(context.host.now, &call.invocation.method)) {
+            Some(sequencer) => self.acquire_leaders(context, call, [sequencer].into_iter()),
+            None => Some(call),
+        }
+    }
+
+    /// Returns the guessed objects that must be fetched, or `None` if the execution is of no use.
+    ///
+    /// No failure may follow from a guess, not even that of a timeline to which it has led.
+    fn check_guesses(
+        &self,
+        context: &mut Context,
+        execution: &Execution,
+        workspace: &Workspace,
+    ) -> Option<Vec<RowAddress>> {
+        let is_healthy =
+            |&timeline: &_| context.services.router.check_health(context.host, timeline) == Health::Healthy;
+        let is_complete = matches!(execution, Execution::Returned(_));
+        (is_complete && workspace.list_timelines().iter().all(is_healthy)).then_some(())?;
+        let is_streamed = || {
+            workspace.iter_row_footprints().any(|(address, row)| self.find_row_stream(context, address, row).is_some())
+        };
+        let uncertain = self.guesses.list_uncertain_objects(workspace)?;
+        Some(if uncertain.is_empty() || is_streamed() { Vec::new() } else { uncertain })
+    }
+
+    pub(super) fn handle_execution(
+        &mut self,
+        context: &mut Context,
+        mut transaction: Box<Transaction>,
+        execution: Execution,
+        mut workspace: Workspace,
+        freshness: Freshness,
+    ) {
+        transaction.set_console_lines(context.services, std::mem::take(&mut workspace.console_lines));
+        match execution {
+            Execution::Returned(result) => {
+                transaction.record_live_reads(&workspace);
+                let (root, written_bytes) = (transaction.get_root(), workspace.get_written_byte_count());
+                if std::mem::take(&mut transaction.admission.is_on_log_reserve)
+                    && transaction.lane == Lane::Inline
+                    && context.host.timelines.is_log_backlogged(root)
+                    && !self.log_reserve.take_bytes(root, written_bytes)
+                {
+                    // The background lane waits for the end of the backlog.
+                    return self.handle_execution(context, transaction, Execution::OverBudget, workspace, freshness);
+                }
+                let commit_bytes = written_bytes + workspace.get_key_byte_count();
+                if let Err(failure) = self.admit_commit(context, &mut transaction, commit_bytes) {
+                    return self.refuse(context, transaction, failure);
+                }
+                self.submit(context, transaction, Completion { verdict: Ok(result), workspace, freshness });
+            }
+            Execution::MethodMissing(_) if !transaction.has_checked_deploy => {
+                transaction.has_checked_deploy = true;
+                context.services.outputs.push(Output::CheckDeploy { ticket: transaction.id.0 });
+                self.suspend(context, transaction, Phase::CheckingDeploy);
+            }
+            Execution::Failed(failure) if workspace.has_lost_reads => self.fail(context, transaction, failure),
+            Execution::Failed(failure) | Execution::MethodMissing(failure) => {
+                self.submit(context, transaction, Completion { verdict: Err(failure), workspace, freshness });
+            }
+            Execution::Incomplete => {
+                if let Some(timeline) = transaction.find_suspected_timeline(context, &workspace.needs) {
+                    return self.suspend(context, transaction, Phase::AwaitingTimeline(timeline));
+                }
+                let Some(mut transaction) = self.acquire_fetches(context, transaction, &mut workspace) else { return };
+                transaction.reads.incomplete_count += 1;
+                // Repeating the execution after each round costs the square of the number of rounds.
+                if transaction.reads.incomplete_count > context.services.settings.max_inline_rounds {
+                    transaction.lane = Lane::Background;
+                }
+                self.fetch(context, transaction, workspace.needs);
+            }
+            Execution::DeployMissing(_) => {
+                context.host.placement.request_refresh();
+                self.suspend(context, transaction, Phase::Sleeping);
+            }
+            Execution::UpgradesRequired(arguments) => self.require_upgrades(context, transaction, workspace, arguments),
+            Execution::OverBudget => {
+                // Repeats of large calls would otherwise use the reserve up without writing anything.
+                if std::mem::take(&mut transaction.admission.is_on_log_reserve) {
+                    self.log_reserve.return_bytes(transaction.get_root(), transaction.get_min_log_bytes());
+                }
+                transaction.lane = Lane::Background;
+                self.resume(context, transaction);
+            }
+        }
+    }
+}
