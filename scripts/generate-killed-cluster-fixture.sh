@@ -1,11 +1,12 @@
 #!/usr/bin/env bash
-# Rotates every secret of a cluster of release 0.2.0, backs it up under load and kills it, for the test `killed_cluster`.
-# It then has streams, attempts with holders, messages and timers in flight.
+# Rotates every secret of a cluster of an earlier release, backs it up under load and kills it, for the test `killed_cluster`.
+# It then has streams, attempts with holders, messages and timers in flight, and from 0.5.0 on two shards per node.
 #
-# Usage: scripts/generate-killed-cluster-fixture.sh VATLINE_0_2_0_BINARY
+# Usage: scripts/generate-killed-cluster-fixture.sh VATLINE_BINARY RELEASE
 set -euo pipefail
 
 vatline=$(realpath "$1")
+release=$2
 # The test replaces these ports.
 base_port=7400
 fixture_directory=$(realpath "$(dirname "$0")/../crates/cli/tests/fixtures/killed_cluster")
@@ -14,6 +15,11 @@ pair_count=54
 # shellcheck source=scripts/fixture-functions.sh
 source "$(dirname "$0")/fixture-functions.sh"
 
+backup_options=()
+if [[ $release != 0.2.0 ]]; then
+  export VATLINE_SHARDS=2
+  backup_options=(--include-cluster-key)
+fi
 "$vatline" cluster start --nodes $node_count --base-port $base_port
 "$vatline" deploy "$fixture_directory/app.ts"
 mkdir fixture
@@ -34,10 +40,10 @@ for index in $(seq 0 $((pair_count - 1))); do
 done
 wait_for_answers 200
 print_highest_acknowledged_serial >fixture/backup.serial
-"$vatline" backup fixture/backup
+"$vatline" backup fixture/backup "${backup_options[@]}"
 wait_for_answers $(($(cat serials.* | wc -l) + 200))
 kill_cluster
 print_highest_acknowledged_serial >fixture/data.serial
 cp -r cluster fixture
 rm fixture/cluster/cluster.json fixture/cluster/nodes/*/node.log
-XZ_OPT=-9 tar -cJf "$fixture_directory/release-0.2.0.tar.xz" --owner=0 --group=0 -C fixture .
+XZ_OPT=-9 tar -cJf "$fixture_directory/release-$release.tar.xz" --owner=0 --group=0 -C fixture .

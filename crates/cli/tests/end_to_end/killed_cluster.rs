@@ -10,13 +10,13 @@ use crate::{
     lifecycle::Process,
 };
 
-const FIXTURE_PATH: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/killed_cluster/release-0.2.0.tar.xz");
+const FIXTURE_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/killed_cluster");
 const NODE_COUNT: u16 = 9;
 const FIXTURE_BASE_PORT: u16 = 7400;
 
-fn unpack_fixture() -> tempfile::TempDir {
-    let directory = tempfile::tempdir().unwrap();
-    assert!(Command::new("tar").args(["-xJf", FIXTURE_PATH, "-C"]).arg(directory.path()).status().unwrap().success());
+fn unpack_fixture(release: &str) -> tempfile::TempDir {
+    let (directory, path) = (tempfile::tempdir().unwrap(), format!("{FIXTURE_DIRECTORY}/release-{release}.tar.xz"));
+    assert!(Command::new("tar").args(["-xJf", &path, "-C"]).arg(directory.path()).status().unwrap().success());
     directory
 }
 
@@ -60,8 +60,8 @@ fn check_cluster(cluster: &TestCluster, fixture: &Path, serial_name: &str) {
 }
 
 /// Returns the stopped cluster, and the rest of the fixture.
-fn install_cluster() -> (TestCluster, tempfile::TempDir) {
-    let (cluster, fixture) = (TestCluster::new(), unpack_fixture());
+fn install_cluster(release: &str) -> (TestCluster, tempfile::TempDir) {
+    let (cluster, fixture) = (TestCluster::new(), unpack_fixture(release));
     fs::rename(fixture.path().join("cluster"), &cluster.path).unwrap();
     let base_port = reserve_ports(2 * NODE_COUNT);
     let node_files = (1..=NODE_COUNT).map(|node| format!("nodes/{node}/node.toml"));
@@ -81,14 +81,14 @@ fn install_cluster() -> (TestCluster, tempfile::TempDir) {
 
 #[test]
 fn data_directories_of_the_second_release_open_whole() {
-    let (cluster, fixture) = install_cluster();
+    let (cluster, fixture) = install_cluster("0.2.0");
     crate::disk_state::start_and_accept_killed_nodes(&cluster);
     check_cluster(&cluster, fixture.path(), "data.serial");
 }
 
 #[test]
 fn a_node_of_the_second_release_that_lost_its_secrets_waits_until_it_has_them() {
-    let (cluster, fixture) = install_cluster();
+    let (cluster, fixture) = install_cluster("0.2.0");
     let (node_path, saved_path) = (cluster.path.join("nodes/1"), fixture.path().join("secrets-1.json"));
     let is_waiting_after_start = || {
         let _process = Process(Command::new(BINARY).args(["node", "--config"]).arg(&node_path).spawn().unwrap());
@@ -105,7 +105,24 @@ fn a_node_of_the_second_release_that_lost_its_secrets_waits_until_it_has_them() 
 
 #[test]
 fn a_backup_of_the_second_release_opens_whole() {
-    let fixture = unpack_fixture();
+    let fixture = unpack_fixture("0.2.0");
+    let cluster = restore_cluster(fixture.path().join("backup").to_str().unwrap(), 3, &[]);
+    check_cluster(&cluster, fixture.path(), "backup.serial");
+}
+
+#[test]
+fn data_directories_of_the_fifth_release_open_whole_and_then_refuse_that_release() {
+    let (cluster, fixture) = install_cluster("0.5.0");
+    let read_version = || fs::read_to_string(cluster.path.join("nodes/1/data/cluster-version")).unwrap();
+    assert_eq!(read_version().trim(), "2");
+    crate::disk_state::start_and_accept_killed_nodes(&cluster);
+    check_cluster(&cluster, fixture.path(), "data.serial");
+    assert_eq!(read_version().trim(), vatline_model::SupportedVersions::THIS_RELEASE.oldest.to_string());
+}
+
+#[test]
+fn a_backup_of_the_fifth_release_opens_whole() {
+    let fixture = unpack_fixture("0.5.0");
     let cluster = restore_cluster(fixture.path().join("backup").to_str().unwrap(), 3, &[]);
     check_cluster(&cluster, fixture.path(), "backup.serial");
 }
