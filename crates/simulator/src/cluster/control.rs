@@ -7,7 +7,7 @@ use rand::Rng;
 use vatline_model::NodeId;
 use vatline_node::{Config, NodeProfile};
 
-use super::{Cluster, DataDirectory, Input, get_member};
+use super::{Cluster, DataDirectory, Input, get_member, random_streams::Component};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Crash {
@@ -27,7 +27,7 @@ impl Cluster {
 
     /// `node` must be down.
     pub fn set_shard_count(&mut self, node: NodeId, shard_count: u8) {
-        self.machines.set_shard_count(node, shard_count, &mut self.rng);
+        self.machines.set_shard_count(node, shard_count, self.streams.get_rng(Component::Machine(node)));
     }
 
     /// See [`DataDirectory::duplicate`].
@@ -37,7 +37,9 @@ impl Cluster {
 
     /// `node` must be down. The shards that `disk` lacks are empty. Returns the previous disk.
     pub fn replace_disk(&mut self, node: NodeId, mut disk: Vec<DataDirectory>) -> Vec<DataDirectory> {
-        disk.resize_with(self.list_shards(node).count(), || DataDirectory::new(self.rng.random()));
+        disk.resize_with(self.list_shards(node).count(), || {
+            DataDirectory::new(self.streams.get_rng(Component::Machine(node)).random())
+        });
         let shards = self.list_shards(node).zip(disk);
         shards
             .map(|(shard, directory)| std::mem::replace(&mut self.get_machine(shard).data_directory, directory))
@@ -62,16 +64,17 @@ impl Cluster {
         if machine.is_running() {
             return;
         }
+        let rng = self.streams.get_rng(Component::Machine(node));
         let config = Config {
             node_id: node,
             initial_members: self.initial_members.clone(),
             last_known_members: Vec::new(),
             cluster_key: self.key.clone(),
-            seed: self.rng.random(),
+            seed: rng.random(),
             settings: vatline_node::Settings { are_objects_tagged: false, ..self.options.settings.clone() },
         };
         let _span = tracing::info_span!("node", id = node.0, time = ?self.time).entered();
-        match machine.start(&mut self.rng, self.time, config, self.create_engine, self.options.cold_reads) {
+        match machine.start(rng, self.time, config, self.create_engine, self.options.cold_reads) {
             Ok(()) => {
                 if shard_counts.running > 1 {
                     let profile =
@@ -88,7 +91,7 @@ impl Cluster {
         tracing::info!(time = ?self.time, %node, ?crash, "crash");
         for shard in self.list_shards(node) {
             let machine = &mut self.machines[shard];
-            if self.rng.random() {
+            if self.streams.get_rng(Component::Machine(node)).random() {
                 machine.apply_checkpoint();
             }
             machine.process = None;

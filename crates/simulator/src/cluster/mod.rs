@@ -11,6 +11,7 @@ mod metered_engine;
 mod network;
 mod packets;
 mod processor;
+mod random_streams;
 mod turns;
 
 use std::{
@@ -40,6 +41,7 @@ pub use processor::{Processor, ProcessorCosts, Usage};
 use self::{
     machine::{Input, Process},
     machines::Machines,
+    random_streams::{Component, RandomStreams},
     turns::CollectedTurns,
 };
 use crate::{checker::MembershipHistory, draw_duration, queue::EventQueue, workload::ProgramEngine};
@@ -144,7 +146,7 @@ pub struct Cluster {
     machines: Machines,
     turns: CollectedTurns,
     events: EventQueue<Event>,
-    rng: SmallRng,
+    streams: RandomStreams,
     time: Duration,
     last_arrival: Duration,
     event_count: u64,
@@ -181,7 +183,7 @@ impl Cluster {
             turns: CollectedTurns::default(),
             options,
             events: EventQueue::new(),
-            rng,
+            streams: RandomStreams::new(rng.random()),
             time: Duration::ZERO,
             last_arrival: Duration::ZERO,
             event_count: 0,
@@ -265,7 +267,10 @@ impl Cluster {
         let event = Event::Process { node, start_count: self.get_machine(node).start_count, event };
         match self.packets {
             Some(_) => self.events.push(self.time, event.into_packet(route, CLIENT_FRAME_BYTES)),
-            None => self.events.push(self.time + self.network.draw_latency(&mut self.rng), event),
+            None => self.events.push(
+                self.time + self.network.draw_latency(self.streams.get_rng(Component::Link(route.0, route.1))),
+                event,
+            ),
         }
         self.get_machine(node).is_running()
     }
@@ -317,14 +322,14 @@ impl Cluster {
         let Some(machine) = self.machines.get_mut(receiver) else { return };
         if machine.is_running() {
             self.queue_input(receiver, Input::Frame { sender, frame: bytes });
-        } else if machine.is_powered && self.rng.random_bool(0.25) {
+        } else if machine.is_powered && self.streams.get_rng(Component::peer_link(sender, receiver)).random_bool(0.25) {
             self.report_disconnect(sender, receiver);
         }
     }
 
     fn report_disconnect(&mut self, observer: NodeId, peer: NodeId) {
         if !self.network.is_blocked(peer, observer) && peer.host() != observer.host() {
-            let latency = self.network.draw_latency(&mut self.rng);
+            let latency = self.network.draw_latency(self.streams.get_rng(Component::peer_link(peer, observer)));
             self.schedule(observer, latency, ProcessEvent::Input(Input::PeerDisconnect(peer)));
         }
     }
@@ -349,13 +354,13 @@ impl Cluster {
                 self.write_log(node);
             }
             ProcessEvent::ReadStore(job) => {
-                let delay = self.draw_read_time();
+                let delay = self.draw_read_time(node);
                 self.schedule(node, delay, ProcessEvent::Input(Input::StoreRead(job.execute())));
             }
             ProcessEvent::ApplyCheckpoint => {
                 self.machines[node].get_node().inspect(|node| self.turns.collect_turns(node));
                 self.get_machine(node).apply_checkpoint();
-                let delay = self.draw_sync_time();
+                let delay = self.draw_sync_time(Component::WorkerThreads(node));
                 self.schedule(node, delay, ProcessEvent::Input(Input::CheckpointDone));
             }
         }
@@ -379,7 +384,8 @@ impl Cluster {
             }
         }
         self.get_process(node).inputs.push_back(input);
-        let delay = self.rng.random_range(MIN_LOOP_TIME..=self.options.max_loop_time);
+        let delay =
+            self.streams.get_rng(Component::EventLoop(node)).random_range(MIN_LOOP_TIME..=self.options.max_loop_time);
         self.request_run(node, self.time + delay);
     }
 
@@ -434,9 +440,8 @@ impl Cluster {
                         let (route, byte_count) = ((Host::Node(node), Host::Node(peer)), frame.bytes.len());
                         return self.events.push(departure, Event::Frame(frame).into_packet(route, byte_count));
                     }
-                    for arrival in
-                        self.network.draw_arrivals(&mut self.rng, departure, node, peer).into_iter().flatten()
-                    {
+                    let rng = self.streams.get_rng(Component::peer_link(node, peer));
+                    for arrival in self.network.draw_arrivals(rng, departure, node, peer).into_iter().flatten() {
                         self.last_arrival = self.last_arrival.max(arrival);
                         self.events.push(arrival, Event::Frame(frame.clone()));
                     }
@@ -451,13 +456,15 @@ impl Cluster {
                         let event = Event::Response(response).into_packet(route, CLIENT_FRAME_BYTES);
                         return self.events.push(response_departure, event);
                     }
-                    let arrival = response_departure + self.network.draw_latency(&mut self.rng);
+                    let rng = self.streams.get_rng(Component::response_link(node, response.request_id));
+                    let arrival = response_departure + self.network.draw_latency(rng);
                     self.events.push(arrival, Event::Response(response));
                 }
                 Effect::ExportRows { request_id, job, .. } => {
                     let body =
                         ResponseBody::Admin(serde_json::to_string(&job.execute()).expect("a page is serializable"));
-                    let arrival = self.time + self.network.draw_latency(&mut self.rng);
+                    let rng = self.streams.get_rng(Component::response_link(node, request_id));
+                    let arrival = self.time + self.network.draw_latency(rng);
                     self.events.push(arrival, Event::Response(Response { request_id, body }));
                 }
                 Effect::AppendLog(batch) => {
@@ -487,7 +494,8 @@ impl Cluster {
         process.node.record_step_time(busy_until.saturating_sub(self.time));
 
         if process.remaining_effect_count == Some(0) || (process.is_stopping && process.node.is_shutdown_complete()) {
-            let crash = if self.rng.random() { Crash::Process } else { Crash::PowerLoss };
+            let crash =
+                if self.streams.get_rng(Component::Machine(node)).random() { Crash::Process } else { Crash::PowerLoss };
             self.crash_node(node, crash);
             return false;
         }
@@ -499,8 +507,12 @@ impl Cluster {
         self.request_run(node, deadline.max(self.time + MIN_LOOP_TIME));
         for event in events {
             let delay = match event {
-                ProcessEvent::ReadStore(_) => self.draw_read_time(),
-                _ => draw_duration(&mut self.rng, MIN_LOOP_TIME, Duration::from_millis(50)),
+                ProcessEvent::ReadStore(_) => self.draw_read_time(node),
+                _ => draw_duration(
+                    self.streams.get_rng(Component::WorkerThreads(node)),
+                    MIN_LOOP_TIME,
+                    Duration::from_millis(50),
+                ),
             };
             self.schedule(node, delay, event);
         }
@@ -518,7 +530,7 @@ impl Cluster {
             return self.handle_disk_error(node);
         }
         process.unwritten_batches.clear();
-        let delay = self.draw_sync_time() + self.get_machine(node).sync_delay;
+        let delay = self.draw_sync_time(Component::Log(node)) + self.get_machine(node).sync_delay;
         self.schedule(node, delay, ProcessEvent::SyncLog);
     }
 
@@ -528,13 +540,12 @@ impl Cluster {
         self.events.push(self.time + SUPERVISOR_DELAY, Event::Restart(node));
     }
 
-    fn draw_read_time(&mut self) -> Duration {
-        self.options
-            .cold_reads
-            .map_or(Duration::ZERO, |reads| draw_duration(&mut self.rng, MIN_LOOP_TIME, reads.max_read_time))
+    fn draw_read_time(&mut self, node: NodeId) -> Duration {
+        let rng = self.streams.get_rng(Component::WorkerThreads(node));
+        self.options.cold_reads.map_or(Duration::ZERO, |reads| draw_duration(rng, MIN_LOOP_TIME, reads.max_read_time))
     }
 
-    fn draw_sync_time(&mut self) -> Duration {
-        draw_duration(&mut self.rng, self.options.max_sync_time / 8, self.options.max_sync_time)
+    fn draw_sync_time(&mut self, component: Component) -> Duration {
+        draw_duration(self.streams.get_rng(component), self.options.max_sync_time / 8, self.options.max_sync_time)
     }
 }

@@ -9,7 +9,7 @@ use rustc_hash::FxHashMap;
 use vatline_link::{Channel, Header, LossMonitor, MAX_DATAGRAM_BYTES, Paths};
 use vatline_model::NodeId;
 
-use super::{Cluster, Event};
+use super::{Cluster, Event, random_streams::Component};
 
 /// TCP's retransmission timeout on a quiet connection, with the timers that a link sets.
 const STREAM_REPAIR_TIME: Duration = Duration::from_millis(20);
@@ -94,7 +94,8 @@ impl PacketNetwork {
 
 impl Cluster {
     pub(super) fn handle_packet_event(&mut self, (local, remote): Route, event: PacketEvent) {
-        let Self { packets: Some(packets), network, machines, events, rng, time: now, .. } = self else { return };
+        let Self { packets: Some(packets), network, machines, events, streams, time: now, .. } = self else { return };
+        let rng = streams.get_rng(Component::Link(local, remote));
         let now = *now;
         let mut processor = match local {
             Host::Node(node) => machines.get_mut(node).and_then(|machine| machine.processor.as_mut()),
