@@ -71,16 +71,6 @@ pub fn compile_file_with_details(entry_path: &Path) -> Compilation {
     Compilation { result, warnings, input_paths }
 }
 
-/// Like [`compile_file_with_details`], with the classes of jobs and tasks whose stored formats belong to `cluster_version`.
-pub fn compile_file_for_cluster(
-    entry_path: &Path,
-    cluster_version: vatline_model::ClusterVersion,
-) -> Result<Bundle, CompileError> {
-    let mut sources = DiskSources::new(entry_path)?;
-    sources.cluster_version = cluster_version;
-    compile_application(&mut sources, true, &mut Vec::new())
-}
-
 /// Compiles `(relative path, source text)` pairs. The first is the entry module. The bundle supports jobs only if a text has `startJob`.
 pub fn compile_sources(sources: &[(&str, &str)]) -> Result<Bundle, CompileError> {
     let adds_jobs = sources.iter().any(|(_, text)| text.contains("startJob"));

@@ -6,7 +6,6 @@ use std::{
 };
 
 use oxc_resolver::{Resolution, ResolveError, ResolveOptions, Resolver};
-use vatline_model::{ClusterVersion, SupportedVersions};
 
 use crate::{CompileError, graph::Meaning};
 
@@ -20,11 +19,6 @@ pub(crate) trait Sources {
     fn resolve_import(&self, importer: &str, specifier: &str, meaning: Meaning) -> Result<String, String>;
 
     fn read_module(&mut self, name: &str) -> Result<String, String>;
-
-    /// Selects the sources of the embedded modules.
-    fn get_cluster_version(&self) -> ClusterVersion {
-        SupportedVersions::THIS_RELEASE.newest
-    }
 }
 
 pub(crate) struct DiskSources {
@@ -32,7 +26,6 @@ pub(crate) struct DiskSources {
     entry_path: PathBuf,
     resolver: Resolver,
     read_paths: Vec<PathBuf>,
-    pub cluster_version: ClusterVersion,
 }
 
 impl DiskSources {
@@ -41,8 +34,7 @@ impl DiskSources {
             CompileError::for_file(entry_path.display().to_string(), format!("cannot read the file: {error}"))
         })?;
         let base_directory = entry_path.parent().unwrap_or(&entry_path).to_owned();
-        let cluster_version = SupportedVersions::THIS_RELEASE.newest;
-        Ok(Self { base_directory, entry_path, resolver: create_resolver(), read_paths: Vec::new(), cluster_version })
+        Ok(Self { base_directory, entry_path, resolver: create_resolver(), read_paths: Vec::new() })
     }
 
     pub fn into_read_paths(self) -> Vec<PathBuf> {
@@ -83,10 +75,6 @@ impl DiskSources {
 }
 
 impl Sources for DiskSources {
-    fn get_cluster_version(&self) -> ClusterVersion {
-        self.cluster_version
-    }
-
     fn get_entry_name(&self) -> String {
         self.get_module_name(&self.entry_path)
     }

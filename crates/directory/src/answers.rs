@@ -119,7 +119,7 @@ impl Answerer {
                     let status = Box::new(status.clone().expect("the first question set it"));
                     let (diverged, isolated) =
                         (replicator.list_diverged_timelines(), replicator.list_isolated_timelines());
-                    if (diverged.is_empty() && isolated.is_empty()) || !replicator.decodes_second_version(sender) {
+                    if diverged.is_empty() && isolated.is_empty() {
                         Answer::Status(status)
                     } else {
                         Answer::DivergedStatus { status, diverged, isolated }

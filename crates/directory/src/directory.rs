@@ -346,7 +346,7 @@ impl Directory {
     /// Selects the formats that the node writes. The driver has stored `version`, so no older release opens its data.
     #[inline]
     pub fn set_active_version(&mut self, version: ClusterVersion) {
-        self.context.active_version = version;
+        self.context.active_version = self.context.active_version.max(version);
     }
 
     #[inline]
@@ -440,7 +440,6 @@ impl Directory {
         is_busy: impl Fn(TimelineId) -> bool,
     ) {
         self.follow_history(replicator);
-        replicator.set_active_version(self.context.active_version);
         self.context.now = now.monotonic;
         if self.context.now < self.context.next_tick {
             return;

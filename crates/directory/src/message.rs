@@ -179,9 +179,9 @@ pub enum Command {
         is_paused: bool,
     },
     RaiseClusterVersion(ClusterVersion),
-    /// `Deploy`, and later copies get the summary with their reply. It needs [`ClusterVersion::SECOND`].
+    /// `Deploy`, and later copies get the summary with their reply.
     DeployAfterDryRun(Box<PlannedDeploy>, DryRunSummary),
-    /// Has an effect once for each id. Only the nodes that accept a rollback send it, and none of them runs release 0.4.0.
+    /// Has an effect once for each id. Only the nodes that accept a rollback send it.
     CloseCluster(u64),
 }
 
@@ -300,7 +300,7 @@ pub enum Answer {
         /// `None` if the sender needs [`Question::StartDryRun`].
         report: Option<Box<DryRunReport>>,
     },
-    /// Replaces `Status` unless both sets are empty, or the recipient may run release 0.4.0.
+    /// Replaces `Status` unless both sets are empty.
     DivergedStatus {
         status: Box<StatusAnswer>,
         diverged: TimelineSet,

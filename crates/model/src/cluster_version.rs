@@ -1,7 +1,7 @@
 //! The cluster version, which selects the messages and the stored formats that nodes write.
 //!
-//! A release that changes either adds a version. It writes the new form only where the active version is at least that
-//! one, and reads the forms of all versions that it supports. See `docs/rolling-upgrades.md`.
+//! A release that changes either adds a version. If its [`SupportedVersions`] include the previous one, it writes the new form
+//! only where the active version is the new one. It reads the stored forms of all versions. See `docs/rolling-upgrades.md`.
 
 use std::{borrow::Cow, fmt};
 
@@ -13,8 +13,6 @@ pub struct ClusterVersion(pub u32);
 impl ClusterVersion {
     /// That of release 0.4.0. Data of earlier releases counts as this version.
     pub const FIRST: Self = Self(1);
-    /// That of the release after 0.4.0.
-    pub const SECOND: Self = Self(2);
 }
 
 impl Default for ClusterVersion {
@@ -46,7 +44,7 @@ impl fmt::Display for SupportedVersions {
 const TEST_FORMAT_TAG: u8 = 128;
 
 impl SupportedVersions {
-    pub const THIS_RELEASE: Self = Self { oldest: ClusterVersion::FIRST, newest: ClusterVersion::SECOND };
+    pub const THIS_RELEASE: Self = Self { oldest: ClusterVersion(3), newest: ClusterVersion(3) };
     /// The successor that a build with debug assertions can emulate. It changes all peer frames and the stored map.
     pub const TEST_RELEASE: Self =
         Self { oldest: Self::THIS_RELEASE.newest, newest: ClusterVersion(Self::THIS_RELEASE.newest.0 + 1) };

@@ -68,7 +68,6 @@ impl Node {
             node: node_id,
             seed: u64::from_le_bytes(derive_seed(&seed, "replication")),
             disk_condition: storage.condition,
-            newest_version: settings.directory.supported_versions.newest,
             ..settings.replication
         };
         let mut replicator = Replicator::open(now, replication_config, storage.store, &storage.log)?;
@@ -344,7 +343,6 @@ impl Node {
     ) -> Result<(), E> {
         let version = store_version(self.directory.get_finalized_version())?;
         self.directory.set_active_version(version);
-        self.update_announcement();
         Ok(())
     }
 

@@ -125,12 +125,12 @@ impl ClusterClock {
         if agreed_time.abs_diff(now.wall) > max_error { agreed_time } else { now.wall }
     }
 
-    /// Like [`Self::get_wall_time`], but an unconfirmed time is at most `max_error` ahead of some peer's clock. If
-    /// `do_peers_report`, which tells a step of a peer's clock from a drift, so is any time of that of an only peer.
-    pub fn get_reached_time(&self, now: Now, max_error: Duration, do_peers_report: bool) -> Duration {
+    /// Like [`Self::get_wall_time`], but an unconfirmed time is at most `max_error` ahead of some peer's clock, and any
+    /// time is at most that far ahead of the clock of an only peer.
+    pub fn get_reached_time(&self, now: Now, max_error: Duration) -> Duration {
         let wall = self.get_wall_time(now, max_error);
         let peer_offset_us = match self.is_confirmed {
-            true => self.only_peer_offset_us.filter(|_| do_peers_report),
+            true => self.only_peer_offset_us,
             false => self.latest_peer_offset_us,
         };
         peer_offset_us.map_or(wall, |offset_us| wall.min(apply_offset(now, offset_us).saturating_add(max_error)))
@@ -394,7 +394,7 @@ mod tests {
             report.into_iter().for_each(|report| clock.record_report(report));
             clock.record_sample(NodeId(sender as u32), sample);
             clock.count_votes(NodeId(recipient as u32), MAX_ERROR);
-            (ORIGIN + time, clock.get_reached_time(clock.now, MAX_ERROR, true))
+            (ORIGIN + time, clock.get_reached_time(clock.now, MAX_ERROR))
         };
         (1..2000).map(send_heartbeat).collect()
     }

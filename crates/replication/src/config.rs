@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use vatline_model::{ClusterVersion, MemoryBudget, NodeId};
+use vatline_model::{MemoryBudget, NodeId};
 use vatline_storage::DiskCondition;
 
 /// The heap of an active replica, as the mean of a leader and two followers.
@@ -15,8 +15,6 @@ pub struct Config {
     pub seed: u64,
     /// What the local checks of the data directory have found.
     pub disk_condition: DiskCondition,
-    /// The newest cluster version whose messages this node decodes. Only a test of an earlier release lowers it.
-    pub newest_version: ClusterVersion,
     pub memory: MemoryBudget,
     /// The period of heartbeats and retransmissions. Default 250 ms.
     pub tick_interval: Duration,
@@ -89,7 +87,6 @@ impl Config {
             node,
             seed,
             disk_condition: DiskCondition::Intact,
-            newest_version: ClusterVersion::SECOND,
             memory: MemoryBudget::default(),
             tick_interval: Duration::from_millis(250),
             suspicion_tick_count: 4,

@@ -11,7 +11,7 @@ use indexmap::IndexSet;
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 use rustc_hash::{FxBuildHasher, FxHashMap, FxHashSet};
 use vatline_model::{
-    ByteReserve, ClusterVersion, MemoryPressure, NodeId, StoreRead, TimelineEvent, TimelineId, Timestamp,
+    ByteReserve, MemoryPressure, NodeId, StoreRead, TimelineEvent, TimelineId, Timestamp,
     admin::replication::ReplicationReport,
 };
 use vatline_storage::{LogSequence, RowReader, StateStore};
@@ -59,8 +59,6 @@ pub(crate) struct Context {
     pub conflicts: Conflicts,
     /// See [`crate::Replicator::set_failure_domains`].
     pub failure_domains: Option<FxHashMap<NodeId, String>>,
-    /// See [`crate::Replicator::set_active_version`].
-    pub active_version: ClusterVersion,
     pub followers: Followers,
     /// For the small entries of other leaders while the disk is overrun, so that large writers do not stop quiet timelines.
     overrun_reserve: ByteReserve,
@@ -172,7 +170,6 @@ impl Context {
             peers,
             conflicts: Conflicts::default(),
             failure_domains: None,
-            active_version: ClusterVersion::FIRST,
             followers: Followers::default(),
             overrun_reserve: ByteReserve::new(config.checkpoint_bytes / 4),
             pending_commits: FxHashMap::default(),
@@ -232,14 +229,6 @@ impl Context {
         } else {
             !self.peers.is_suspected(member.id.node) && !self.peers.is_lost(member)
         }
-    }
-
-    /// Returns true if `node` may be sent the messages that find conflicts. They change no stored format, so after an accepted
-    /// rollback they do not wait for the finalization. If `node` has just returned to release 0.4.0, it drops them.
-    pub fn decodes_second_version(&self, node: NodeId) -> bool {
-        self.active_version >= ClusterVersion::SECOND
-            || (self.config.newest_version >= ClusterVersion::SECOND
-                && (node.host() == self.config.node.host() || self.peers.has_announced_second_version(node)))
     }
 
     pub fn has_quorum(&self, membership: &Membership) -> bool {

@@ -23,9 +23,6 @@ use crate::{
 };
 
 const MAX_BUNDLE_CAPACITY: usize = 32 << 10;
-/// A process that decodes the messages of cluster version 2 counts its heartbeats from here once its cluster has accepted a
-/// rollback. Any other counts from 0, as release 0.4.0 does.
-pub(crate) const SECOND_VERSION_HEARTBEAT_BASE: u64 = 1 << 48;
 
 /// An opaque message. It may be lost, duplicated, reordered or arbitrarily late.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -77,16 +74,15 @@ pub(crate) enum NodeMessage {
         differing: Vec<TimelineId>,
     },
     /// The time that two clocks have confirmed to the sender, whose own differs from the recipient's. It precedes a
-    /// heartbeat, from cluster version 2 on.
+    /// heartbeat.
     ConfirmedTime(ClockSample),
-    /// Only if [`crate::context::Context::decodes_second_version`], like its reply.
     DigestProbe(DigestProbe),
     DigestReply {
         probe: ProbeId,
         /// The probe must be repeated from this timeline on.
         first_unchecked: Option<TimelineId>,
     },
-    /// The time since the sender's last upload to the archive. It follows a heartbeat, from cluster version 2 on.
+    /// The time since the sender's last upload to the archive. It follows a heartbeat.
     UploadAge(Duration),
     /// Only between the shards of one process, at any cluster version.
     ShardCheck(ShardCheck),
@@ -312,8 +308,7 @@ pub(crate) enum ReplicaMessage<'a> {
         last: LogPosition,
         idle_state: IdleState,
     },
-    /// The sender ignores the recipient; see [`crate::conflicts`]. Like all later variants, it is sent only if
-    /// [`crate::context::Context::decodes_second_version`].
+    /// The sender ignores the recipient; see [`crate::conflicts`].
     Conflict,
     /// See `replica/later_members.rs`.
     ReportRequest {
@@ -414,7 +409,7 @@ pub(crate) struct Heartbeat {
     pub history: HistoryId,
     /// The rollbacks that lead to `history`, until the sender has completed the handshake.
     pub rollbacks: Option<Vec<Rollback>>,
-    /// Orders the heartbeats of one boot. See also [`SECOND_VERSION_HEARTBEAT_BASE`].
+    /// Orders the heartbeats of one boot.
     pub number: u64,
     /// A random value that a new boot of the recipient must echo, which a late heartbeat of a past boot cannot.
     pub challenge: u64,

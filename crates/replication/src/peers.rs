@@ -16,7 +16,7 @@ use crate::{
     GroupMember, Incarnation, Membership,
     degradation::{DegradationDetector, HealthReport},
     identity::{Boot, Witness},
-    message::{Heartbeat, LogPosition, SECOND_VERSION_HEARTBEAT_BASE},
+    message::{Heartbeat, LogPosition},
     record::StoredPeer,
 };
 
@@ -217,16 +217,6 @@ impl Peers {
     /// Returns true if `node` is running, and will take part as soon as it has checked its disk.
     pub fn is_starting(&self, node: NodeId) -> bool {
         self.get(node).is_some_and(|peer| peer.is_starting && self.is_heard(peer))
-    }
-
-    /// Returns true if `node` is not suspected, and has not completed the handshake.
-    pub fn is_handshake_pending(&self, node: NodeId) -> bool {
-        !self.is_suspected(node) && self.get(node).is_some_and(|peer| peer.is_watched && peer.boot.is_none())
-    }
-
-    /// Returns true if the heartbeats of `node` show a process that decodes the messages of cluster version 2.
-    pub fn has_announced_second_version(&self, node: NodeId) -> bool {
-        self.get(node).is_some_and(|peer| peer.boot.is_some() && peer.heartbeat_number > SECOND_VERSION_HEARTBEAT_BASE)
     }
 
     pub fn is_stopping(&self, node: NodeId) -> bool {

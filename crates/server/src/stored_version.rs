@@ -29,7 +29,8 @@ pub struct StoredVersion {
 }
 
 impl StoredVersion {
-    /// Fails if the data needs another release. Call it before anything else reads `data_directory`.
+    /// Fails if the data needs a later release. Call it before anything else reads `data_directory`, and raise the version to
+    /// `supported_versions.oldest` before anything writes to it.
     pub fn load(data_directory: &Path, supported_versions: SupportedVersions) -> anyhow::Result<Self> {
         let path = data_directory.join(FILE_NAME);
         let version = if fs::exists(&path).with_context(|| format!("cannot look up {}", path.display()))? {
@@ -37,7 +38,7 @@ impl StoredVersion {
                 format!("{} must contain the cluster version, which `vatline upgrade status` shows", path.display())
             })?
         } else {
-            supported_versions.oldest
+            ClusterVersion::FIRST
         };
         check_support(supported_versions, version)
             .with_context(|| format!("cannot open {}", data_directory.display()))?;
@@ -65,14 +66,10 @@ impl StoredVersion {
 }
 
 fn check_support(supported_versions: SupportedVersions, version: ClusterVersion) -> anyhow::Result<()> {
-    let remedy = if version > supported_versions.newest {
-        "the upgrade has been finalized, so run the newer release"
-    } else {
-        "upgrade by one release at a time, and run `vatline upgrade finalize` after each"
-    };
     ensure!(
-        supported_versions.contains(version),
-        "cluster_version={version} is outside this binary's supported_versions={supported_versions}; {remedy}"
+        version <= supported_versions.newest,
+        "cluster_version={version} is outside this binary's supported_versions={supported_versions}; the upgrade has been \
+         finalized, so run the newer release"
     );
     Ok(())
 }

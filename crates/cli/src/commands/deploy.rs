@@ -9,12 +9,12 @@ use std::{
     time::{Duration, UNIX_EPOCH},
 };
 
-use anyhow::{Context, anyhow, bail, ensure};
+use anyhow::{Context, anyhow, ensure};
 use serde_json::json;
 use vatline_client::{Client, Deployer, Error, Token, format_token};
 use vatline_compiler::Bundle;
 use vatline_model::{
-    ClusterVersion, DeployNumber, Engine, Lane, NodeId, SupportedVersions,
+    DeployNumber, Engine, Lane,
     admin::{
         deploy::{CheckReply, DeployMode, DeployOptions, DryRunSummary},
         directory::{Application, ClusterStatus, DeployReply, DirectoryRequest, MAX_BUNDLE_BYTES},
@@ -78,11 +78,6 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     let client = cluster.create_operator_client()?.with_timeout(DEPLOY_TIMEOUT);
     let bundle = compile_with_warnings(&entry_path).result?;
     let mut application = build_application(&bundle)?;
-    let ClusterStatus { deploy, nodes, cluster_version, .. } =
-        ask_directory(&client, DirectoryRequest::GetStatus).await?;
-    if let Some(earlier_bundle) = compile_before_finalization(&entry_path, cluster_version)? {
-        application = build_application(&earlier_bundle)?;
-    }
     for conversion in &conversions {
         let (generation, earlier_path) = (conversion.split_once('='))
             .with_context(|| format!("--convert {conversion} must have the form GENERATION=EARLIER.ts"))?;
@@ -90,12 +85,6 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
         application = vatline_bundle::request_conversion(application, generation, &earlier)?;
     }
     engine_memory::check_engine_memory(&client, &application).await?;
-    if bundle.schema.lacks_query_list {
-        check_query_comparison(
-            deploy,
-            nodes.iter().filter_map(|node| Some((node.member.id, node.supported_versions?))),
-        )?;
-    }
     if is_check {
         let result = Deployer::new(&client, options, &create_progress_display()).check_deploy(application).await;
         return print_check(result.map_err(explain_error)?, cluster.is_json);
@@ -122,21 +111,6 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     print_line(root)
 }
 
-/// Refuses an application without a query list if a node of release 0.4.0 can plan its deploy. That node compares no queries.
-fn check_query_comparison(
-    active_deploy: DeployNumber,
-    nodes: impl IntoIterator<Item = (NodeId, SupportedVersions)>,
-) -> anyhow::Result<()> {
-    match nodes.into_iter().find(|(_, versions)| versions.newest < ClusterVersion::SECOND) {
-        Some((node, _)) if active_deploy != DeployNumber(0) => bail!(
-            "the application has no `static queries`, so this deploy would withdraw every query, and node {node} runs release \
-             0.4.0, which cannot list them; in each class, list the methods that clients query or watch, as in \
-             `static queries = [\"getBalance\"];`, or add `static queries = [];` to one class if there are none"
-        ),
-        _ => Ok(()),
-    }
-}
-
 fn print_check(CheckReply { version, dry_run }: CheckReply, is_json: bool) -> anyhow::Result<()> {
     dry_run.iter().for_each(warn_of_unchecked_vats);
     if is_json {
@@ -159,21 +133,6 @@ pub fn compile_with_warnings(entry_path: &Path) -> vatline_compiler::Compilation
         eprintln!("warning: {}\n", warning.rendered);
     }
     compilation
-}
-
-/// Returns the bundle that replaces that of [`compile_with_warnings`] while the nodes can return to release 0.4.0.
-pub fn compile_before_finalization(
-    entry_path: &Path,
-    cluster_version: ClusterVersion,
-) -> anyhow::Result<Option<Bundle>> {
-    if cluster_version > ClusterVersion::FIRST {
-        return Ok(None);
-    }
-    eprintln!(
-        "At cluster_version={cluster_version}, jobs and tasks keep the code of release 0.4.0. Deploy again after `vatline upgrade \
-         finalize`."
-    );
-    Ok(Some(vatline_compiler::compile_file_for_cluster(entry_path, cluster_version)?))
 }
 
 /// Loads `bundle` in a local engine first, so that an error in its top-level code never reaches the cluster.
@@ -289,16 +248,6 @@ mod tests {
     fn issue_token(secret_byte: u8) -> Token {
         let root = Reference { timeline: TimelineId(1), object: ObjectId([1; 12]), class: ClassId(1), facet: None };
         ClusterKey::new([secret_byte; 32]).issue_token(root)
-    }
-
-    #[test]
-    fn a_node_of_release_0_4_0_allows_only_a_first_deploy_without_a_query_list() {
-        let earlier = SupportedVersions { oldest: ClusterVersion::FIRST, newest: ClusterVersion::FIRST };
-        let nodes = [(NodeId(1), SupportedVersions::THIS_RELEASE), (NodeId(2), earlier)];
-        check_query_comparison(DeployNumber(0), nodes).unwrap();
-        check_query_comparison(DeployNumber(1), [nodes[0]]).unwrap();
-        let error = check_query_comparison(DeployNumber(1), nodes).unwrap_err();
-        assert!(error.to_string().contains("node 2 runs release 0.4.0"), "{error}");
     }
 
     #[test]

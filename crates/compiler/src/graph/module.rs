@@ -10,7 +10,6 @@ use oxc::{
     semantic::Scoping,
     span::{SourceType, Span},
 };
-use vatline_model::ClusterVersion;
 
 use crate::{
     CompileError,
@@ -31,12 +30,6 @@ pub(super) const EMBEDDED_MODULES: [(Option<&str>, &str, &str); 4] = [
     (None, API_MODULE_NAME, include_str!("../api.d.ts")),
 ];
 
-/// The name and the source of each embedded module whose current source stores data that release 0.4.0 cannot read.
-const FIRST_VERSION_MODULES: [(&str, &str); 2] = [
-    (TASKS_MODULE_NAME, include_str!("../cluster_version_1/tasks.ts")),
-    (vatline_bundle::JOBS_MODULE_NAME, include_str!("../cluster_version_1/jobs.ts")),
-];
-
 pub(crate) struct SourceFile<'a> {
     pub name: String,
     pub text: &'a str,
@@ -54,11 +47,8 @@ impl<'a> SourceFile<'a> {
     }
 
     pub(super) fn read(allocator: &'a Allocator, sources: &mut dyn Sources, name: &str) -> Result<Self, CompileError> {
-        let earlier_modules =
-            FIRST_VERSION_MODULES.into_iter().filter(|_| sources.get_cluster_version() == ClusterVersion::FIRST);
-        let embedded = (earlier_modules.chain(EMBEDDED_MODULES.map(|(_, name, text)| (name, text))))
-            .find(|&(embedded_name, _)| embedded_name == name);
-        let text = embedded.map_or_else(|| sources.read_module(name), |(_, text)| Ok(text.into()));
+        let embedded = EMBEDDED_MODULES.into_iter().find(|&(_, embedded_name, _)| embedded_name == name);
+        let text = embedded.map_or_else(|| sources.read_module(name), |(_, _, text)| Ok(text.into()));
         let text = text.map_err(|reason| CompileError::for_file(name, format!("cannot read the file: {reason}")))?;
         let text = text.strip_prefix('\u{feff}').unwrap_or(&text);
         let (prefix, source_type) = match SourceType::from_path(name) {

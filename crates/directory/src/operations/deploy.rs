@@ -18,8 +18,7 @@ use rand::Rng;
 use rustc_hash::FxBuildHasher;
 use vatline_bundle::{DeployPlan, DeployRequest, PlanError, UnreadableGeneration};
 use vatline_model::{
-    ClassId, ClusterVersion, DeployNumber, ErrorCode, Failure, NodeId, ObjectId, Reference, TimelineId, TimelineSet,
-    Timelines, Token,
+    ClassId, DeployNumber, ErrorCode, Failure, NodeId, ObjectId, Reference, TimelineId, TimelineSet, Timelines, Token,
     admin::{
         deploy::{CheckReply, DeployMode, DeployOptions, DeployProgress, DryRunSummary, MigrationState},
         directory::{Application, DeployReply, MAX_BUNDLE_BYTES},
@@ -660,10 +659,10 @@ impl Deployment {
         let deploy = PlannedDeploy { previous, search, nonce, root_object, application, migration, kind };
         let command = match self.dry_run.as_ref().filter(|(id, _)| *id == self.compute_dry_run_id()) {
             // The samples are data of the application, and the directory keeps the summary for ever.
-            Some((_, summary)) if context.active_version >= ClusterVersion::SECOND => {
+            Some((_, summary)) => {
                 Command::DeployAfterDryRun(Box::new(deploy), DryRunSummary { samples: Vec::new(), ..summary.clone() })
             }
-            _ => Command::Deploy(Box::new(deploy)),
+            None => Command::Deploy(Box::new(deploy)),
         };
         self.step = Step::Store(exchanges.start_call(context, command, timeout));
     }

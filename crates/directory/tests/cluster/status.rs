@@ -166,12 +166,13 @@ fn timeline_is_under_replicated_until_a_restarted_replica_has_caught_up() {
 /// A node that a rollback has omitted announces the version of the abandoned history, and its peers store that for good.
 #[test]
 fn the_status_has_the_active_version_although_the_map_has_an_earlier_one() {
-    let mut settings = vatline_directory::Settings::default();
-    settings.supported_versions.newest = ClusterVersion::FIRST;
+    let settings = vatline_directory::Settings::default();
+    let version = settings.supported_versions.newest;
+    let next_version = ClusterVersion(version.0 + 1);
     let mut cluster = Cluster::start_with(3, 1, settings);
-    assert_eq!(cluster.get_status().cluster_version, ClusterVersion::FIRST);
+    assert_eq!(cluster.get_status().cluster_version, version);
     for node in cluster.get_running_nodes() {
-        cluster.get_process(node).directory.set_active_version(ClusterVersion::SECOND);
+        cluster.get_process(node).directory.set_active_version(next_version);
     }
-    assert_eq!(cluster.get_status().cluster_version, ClusterVersion::SECOND);
+    assert_eq!(cluster.get_status().cluster_version, next_version);
 }

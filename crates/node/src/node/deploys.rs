@@ -15,7 +15,7 @@ use std::{collections::VecDeque, time::Duration};
 
 use bytes::Bytes;
 use rustc_hash::FxHashMap;
-use vatline_model::{ClusterVersion, DeployNumber, NodeId, Now};
+use vatline_model::{DeployNumber, NodeId, Now};
 use vatline_storage::LogSequence;
 
 use super::Node;
@@ -143,19 +143,10 @@ impl Node {
         self.engine.get_deploy() < self.deploys.required || self.deploys.unknown.is_some()
     }
 
-    fn has_announcements(&self) -> bool {
-        self.directory.active_version() >= ClusterVersion::SECOND
-    }
-
-    /// Must follow each change of the required deploy or of the cluster version, before the next message is queued.
-    pub(super) fn update_announcement(&mut self) {
-        self.outbox.set_deploy(if self.has_announcements() { self.deploys.required } else { DeployNumber(0) });
-    }
-
     fn require_deploy(&mut self, deploy: DeployNumber) {
         if deploy > self.deploys.required {
             self.deploys.required = deploy;
-            self.update_announcement();
+            self.outbox.set_deploy(self.deploys.required);
         }
     }
 
@@ -191,7 +182,7 @@ impl Node {
             retry_delay: MIN_RETRY_DELAY,
             tickets: deploys.pending.take().map(|pending| pending.tickets).unwrap_or_default(),
         });
-        self.update_announcement();
+        self.outbox.set_deploy(self.deploys.required);
         self.directory.set_installing(true);
         self.update_stored_deploy(now);
     }
@@ -242,7 +233,7 @@ impl Node {
         deploys.code_missing_since = is_code_missing.then(|| deploys.code_missing_since.unwrap_or(now.monotonic));
         deploys.is_code_overdue =
             deploys.code_missing_since.is_some_and(|time| now.monotonic >= time + MISSING_CODE_TIMEOUT);
-        self.replicator.set_code_missing(self.deploys.is_code_overdue && self.has_announcements());
+        self.replicator.set_code_missing(self.deploys.is_code_overdue);
     }
 
     /// A node that has missed an accepted rollback discards its map, and the next one may have no deploy.
@@ -255,7 +246,7 @@ impl Node {
         let tickets = deploys.pending.take().into_iter().flat_map(|pending| pending.tickets);
         tickets.for_each(|ticket| self.transactions.handle_deploy_check(ticket));
         self.directory.set_installing(false);
-        self.update_announcement();
+        self.outbox.set_deploy(self.deploys.required);
     }
 
     fn poll_pending_deploy(&mut self, now: Now, perform: &mut impl FnMut(Effect<'_>)) {
@@ -279,7 +270,7 @@ impl Node {
         self.require_deploy(deploy);
         self.directory.set_installing(true);
         // No code precedes the first deploy.
-        let has_earlier_code = deploy > DeployNumber(1) && self.has_announcements();
+        let has_earlier_code = deploy > DeployNumber(1);
         let (holders, duration) =
             if has_earlier_code { self.replicator.list_deploy_lease_holders() } else { Default::default() };
         let (deadline, next_poll_at) = (now.monotonic + duration, now.monotonic);

@@ -38,13 +38,9 @@ impl Replica {
             || state.is_some_and(|state| CommitSummary::new(&state) != summary)
     }
 
-    /// Tells `peer` that this replica ignores it. On release 0.4.0 that can only end its leadership, if it `is_leader`.
-    pub fn report_conflict(&self, context: &mut Context, peer: ReplicaId, is_leader: bool) {
-        if context.decodes_second_version(peer.node) {
-            self.send_message(context, peer, ReplicaMessage::Conflict);
-        } else if is_leader {
-            self.send_message(context, peer, ReplicaMessage::FenceRejected { term: self.raft.term });
-        }
+    /// Tells `peer` that this replica ignores it.
+    pub fn report_conflict(&self, context: &mut Context, peer: ReplicaId) {
+        self.send_message(context, peer, ReplicaMessage::Conflict);
     }
 
     /// Follows the discovery of a conflict with `peer`.

@@ -25,7 +25,7 @@ impl ActivationTime {
 /// What the last leader of an idle timeline has told its replicas.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct IdleState {
-    /// The [`ActivationTime`], alone or with flags. The form with flags needs [`vatline_model::ClusterVersion::SECOND`].
+    /// The [`ActivationTime`], alone or with flags.
     packed_time: u64,
     /// That of the last turn.
     pub last_epoch: u64,

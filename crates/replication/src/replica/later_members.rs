@@ -71,18 +71,14 @@ impl Replica {
         let mut awaited_ids = self.list_running_voters(context);
         awaited_ids.retain(|id| *id != sender);
         awaited_ids.push(sender);
-        // Release 0.4.0 gives no answer, and a peer's release is unknown until the handshake.
-        awaited_ids.retain(|id| {
-            find_answer(*id).is_none()
-                && (context.decodes_second_version(id.node) || context.peers.is_handshake_pending(id.node))
-        });
+        awaited_ids.retain(|id| find_answer(*id).is_none());
         if awaited_ids.is_empty() {
             // Answers that refuse become outdated as soon as the voters change the membership.
             self.later_member_check = (!is_unchanged).then_some(check);
             return !is_unchanged;
         }
         let summary = CommitSummary::new(&self.log().applied);
-        for id in awaited_ids.into_iter().filter(|id| context.decodes_second_version(id.node)).collect::<Vec<_>>() {
+        for id in awaited_ids {
             self.send_message(context, id, ReplicaMessage::ReportRequest { nonce: check.nonce, summary });
         }
         check.deferred_request = request.map(|request| (sender, request));

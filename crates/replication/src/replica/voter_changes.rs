@@ -5,7 +5,7 @@
 //! replaces a voter, or adds or removes two. It survives the loss of a domain if both of its halves do.
 
 use smallvec::{SmallVec, smallvec};
-use vatline_model::{ClusterVersion, NodeId};
+use vatline_model::NodeId;
 
 use super::Replica;
 use crate::{
@@ -75,8 +75,6 @@ impl Replica {
         if membership.target.iter().all(|&node| membership.find_member(node).is_some_and(is_current)) {
             // Waiting would bring no better choice.
             max_share = max_share.max(best_share);
-        } else if context.active_version < ClusterVersion::SECOND {
-            max_share = max_share.max(best_share.min(DomainShare::Half));
         }
         // The leader's successor would start these snapshots again.
         let is_copying = membership
@@ -112,7 +110,7 @@ impl Replica {
         }
         changes.extend(learners.iter().map(|&member| promote(smallvec![member])));
         // The recovery in `survivor` knows no joint configuration, so each half has at least three voters.
-        if context.active_version >= ClusterVersion::SECOND && voter_count >= 3 {
+        if voter_count >= 3 {
             learners.retain(|member| membership.voters().all(|voter| voter.host() != member.id.node.host()));
             for &old in &surplus {
                 changes.extend(

@@ -4,7 +4,7 @@
 
 use std::time::Duration;
 
-use vatline_model::{ClusterVersion, MemoryPressure, StoredWork, TimelineId, Timelines};
+use vatline_model::{MemoryPressure, StoredWork, TimelineId, Timelines};
 
 use super::{Replicator, activation::ACTIVATION_LEAD};
 use crate::{Config, replica::Replica, replica::idle_index::IdleState};
@@ -51,8 +51,7 @@ impl Replicator {
     pub fn deactivate_timeline(&mut self, timeline: TimelineId, work: Option<StoredWork>) {
         let (work, config) = (work.unwrap_or_default(), &self.context.config);
         let earliest_time = self.get_wall_time(self.liveness.clock.now) + ACTIVATION_LEAD;
-        let accepts_flags = self.context.active_version >= ClusterVersion::SECOND
-            && self.count_free_slots() <= config.max_active_replica_count / 2;
+        let accepts_flags = self.count_free_slots() <= config.max_active_replica_count / 2;
         if work.due_time.is_some_and(|time| time <= earliest_time)
             || ((work.needs_retry || work.has_dead_letters) && !accepts_flags)
         {

@@ -11,7 +11,7 @@ use std::{
 };
 
 use vatline_model::{
-    ClusterVersion, NodeId, TimelineId, TimelineSet,
+    NodeId, TimelineId, TimelineSet,
     admin::{replication::DiskState, rollback::HistoryId},
 };
 
@@ -73,11 +73,6 @@ impl Replicator {
         self.iter_conflicting_timelines().filter(is_isolated).collect()
     }
 
-    /// See [`crate::context::Context::decodes_second_version`].
-    pub fn decodes_second_version(&self, node: NodeId) -> bool {
-        self.context.decodes_second_version(node)
-    }
-
     pub(super) fn iter_conflicting_timelines(&self) -> impl Iterator<Item = TimelineId> {
         self.context.conflicts.0.keys().map(|&(timeline, _)| timeline)
     }
@@ -92,15 +87,8 @@ impl Replicator {
 
     pub(super) fn tick_digest_checks(&mut self) {
         self.review_conflicts();
-        if self.context.active_version < ClusterVersion::SECOND && self.get_history_id() == HistoryId::default() {
-            return;
-        }
         let (history, disk_state) = (self.get_history_id(), self.get_disk_state());
-        let healthy_peers = self
-            .context
-            .peers
-            .iter()
-            .filter(|(node, _)| self.is_peer_healthy(*node) && self.context.decodes_second_version(*node));
+        let healthy_peers = self.context.peers.iter().filter(|(node, _)| self.is_peer_healthy(*node));
         let scopes: BTreeMap<_, _> = healthy_peers
             .filter_map(|(node, peer)| Some((node, CheckScope { peer_boot_id: peer.boot?.id, history, disk_state })))
             .collect();
@@ -146,9 +134,6 @@ impl Replicator {
 
     /// Follows each heartbeat.
     pub(super) fn send_digest_messages(&mut self, peer: NodeId) {
-        if !self.context.decodes_second_version(peer) {
-            return;
-        }
         if let Some(reply) = self.digest_checks.replies.remove(&peer) {
             self.context.outbox.send_message_after(self.boot_sequence, peer, reply);
         }
@@ -191,7 +176,7 @@ impl Replicator {
             {
                 let peer = ReplicaId { node: sender, serial };
                 self.record_conflict(timeline, peer);
-                self.with_replica(timeline, |replica, context| replica.report_conflict(context, peer, false));
+                self.with_replica(timeline, |replica, context| replica.report_conflict(context, peer));
             } else if own_summary.index < summary.index
                 && let Some(check) = self.digest_checks.peers.get_mut(&sender)
             {

@@ -214,10 +214,8 @@ impl Timelines for Replicator {
     }
 
     fn set_entry_time(&mut self, timeline: TimelineId, now: Now) {
-        if self.context.active_version >= vatline_model::ClusterVersion::SECOND {
-            let time = Timestamp(self.get_wall_time(now).as_nanos() as u64);
-            self.with_leader(timeline, |leader, _| leader.batch.iter_mut().for_each(|batch| batch.time = Some(time)));
-        }
+        let time = Timestamp(self.get_wall_time(now).as_nanos() as u64);
+        self.with_leader(timeline, |leader, _| leader.batch.iter_mut().for_each(|batch| batch.time = Some(time)));
     }
 
     fn request_commit(&mut self, timeline: TimelineId, clock: Timestamp, urgency: Urgency) -> LogEntryNumber {
@@ -322,8 +320,7 @@ impl Timelines for Replicator {
     }
 
     fn get_reached_time(&self, now: Now) -> Duration {
-        let do_peers_report = self.context.active_version >= vatline_model::ClusterVersion::SECOND;
-        self.liveness.clock.get_reached_time(now, self.context.config.max_clock_error, do_peers_report)
+        self.liveness.clock.get_reached_time(now, self.context.config.max_clock_error)
     }
 
     fn get_wall_time(&self, now: Now) -> Duration {

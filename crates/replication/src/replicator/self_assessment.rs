@@ -2,7 +2,7 @@
 
 use std::{mem, time::Duration};
 
-use vatline_model::{ClusterVersion, Degradation, NodeId, ProcessorScore, UploadProgress};
+use vatline_model::{Degradation, NodeId, ProcessorScore, UploadProgress};
 use vatline_storage::LogSequence;
 
 use super::Replicator;
@@ -92,7 +92,7 @@ impl Replicator {
 
         let detector = &mut context.peers.own_health;
         detector.is_upload_stalled = stall_start.is_some_and(|start| context.now > start + MIN_UPLOAD_LEAD);
-        detector.do_peers_upload = do_peers_upload && context.active_version >= ClusterVersion::SECOND;
+        detector.do_peers_upload = do_peers_upload;
         let previous = detector.report.degradation;
         detector.record_tick(sample, &reports);
         context.peers.detector.record_message(context.config.node, detector.report.get_condition());

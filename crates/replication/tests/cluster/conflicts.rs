@@ -1,7 +1,7 @@
 //! Replicas that disagree on a committed entry, as after an `accept-rollback` of release 0.4.0.
 
 use rand::{Rng, SeedableRng, rngs::SmallRng};
-use vatline_model::{ClusterVersion, Urgency};
+use vatline_model::Urgency;
 
 use crate::{disk_state::*, harness::Disk, random_faults::check_seeds, *};
 
@@ -40,7 +40,6 @@ fn fork_cluster(
     cluster
 }
 
-/// Only such a cluster compares its replicas at cluster version 1.
 fn start_after_rollback() -> Cluster {
     let mut cluster = start_idle_cluster(4, 2, |_| {});
     cluster.accept_rollback();
@@ -63,8 +62,6 @@ fn diverged_replica_keeps_its_data_and_serves_nothing_until_a_move_replaces_it()
     let mut cluster = start_forked_cluster(20, 1, 10);
     cluster.start_node(NODE_3);
     commit_steps(&mut cluster);
-    assert_eq!(list_diverged_replicas(&cluster), [], "cluster version 1 has no such messages");
-    cluster.finalize_upgrade();
     wait_for_detection(&mut cluster);
     let digest = cluster.describe_replica(NODE_3, TIMELINE).digest;
     commit_steps(&mut cluster);
@@ -87,22 +84,8 @@ fn diverged_replica_keeps_its_data_and_serves_nothing_until_a_move_replaces_it()
 }
 
 #[test]
-fn diverged_replica_is_found_before_the_finalization_after_a_rollback_unless_it_runs_the_previous_release() {
-    let mut cluster = fork_cluster(start_after_rollback, 20, 1, 10);
-    cluster.get_machine(NODE_3).newest_version = ClusterVersion::FIRST;
-    cluster.start_node(NODE_3);
-    commit_steps(&mut cluster);
-    assert_eq!(list_diverged_replicas(&cluster), [], "release 0.4.0 has no such messages");
-    cluster.kill_node(NODE_3);
-    cluster.get_machine(NODE_3).newest_version = ClusterVersion::SECOND;
-    cluster.start_node(NODE_3);
-    wait_for_detection(&mut cluster);
-}
-
-#[test]
 fn two_replicas_that_disagree_form_no_majority() {
     let mut cluster = start_forked_cluster(20, 1, 10);
-    cluster.finalize_upgrade();
     cluster.kill_node(NODE_2);
     cluster.start_node(NODE_3);
     cluster.run_for(ms(2_000));
@@ -115,7 +98,7 @@ fn two_replicas_that_disagree_form_no_majority() {
 
 /// The log of node 3 is longer and has fewer turns, like one that a rollback should have continued from.
 #[test]
-fn snapshot_overwrites_no_commit_that_it_lacks_even_at_cluster_version_1() {
+fn snapshot_overwrites_no_commit_that_it_lacks() {
     let mut cluster = start_forked_cluster(60, 20, 10);
     let step_count = get_step_count(&cluster);
     [NODE_1, NODE_2].into_iter().for_each(|node| cluster.crash_node(node));
@@ -123,42 +106,35 @@ fn snapshot_overwrites_no_commit_that_it_lacks_even_at_cluster_version_1() {
     cluster.run_until(ms(20_000), |cluster| cluster.find_leader(TIMELINE).is_some());
     commit_steps(&mut cluster);
     assert!(cluster.describe_replica(NODE_1, TIMELINE).turn_count > step_count);
-    cluster.finalize_upgrade();
     wait_for_detection(&mut cluster);
 }
 
 /// In the other history node 2 has left and joined again, so node 3 would remove or overwrite its replica, and then have a majority.
 #[test]
 fn snapshot_for_a_later_replica_overwrites_no_commit_that_it_lacks() {
-    for is_finalized_first in [false, true] {
-        let [mut cluster, mut fork] = [(); 2].map(|()| start_idle_cluster(4, 2, |_| {}));
-        for (generation, ids) in [(1, [1, 3, 4]), (2, [1, 2, 3])] {
-            start_move(&mut fork, generation, &ids);
-            fork.run_for(ms(4_000));
-        }
-        let members = &fork.get_replicator(NODE_3).get_replica_status(TIMELINE).unwrap().membership.members;
-        assert!(members.iter().any(|member| member.id.node == NODE_2 && member.id.serial > 0), "{members:?}");
-        cluster.kill_node(NODE_3);
-        run_steps(&mut cluster, OTHER_TIMELINE, 200, 1);
-        // Like every rollback, the restart begins a later term.
-        cluster.kill_node(NODE_1);
-        cluster.start_node(NODE_1);
-        cluster.run_for(ms(3_000));
-        run_steps(&mut cluster, TIMELINE, 4, 4);
-        cluster.get_machine(NODE_3).disk = copy_disk(&mut fork, NODE_3);
-        let digest = cluster.describe_replica(NODE_2, TIMELINE).digest;
-        if is_finalized_first {
-            cluster.finalize_upgrade();
-        }
-        [NODE_1, NODE_4].into_iter().for_each(|node| cluster.kill_node(node));
-        cluster.start_node(NODE_3);
-        assert_leaderless(&mut cluster);
-        assert_eq!(cluster.describe_replica(NODE_2, TIMELINE).digest, digest);
-        cluster.finalize_upgrade();
-        cluster.start_node(NODE_1);
-        cluster.run_until(ms(20_000), |cluster| list_diverged_replicas(cluster) == [(NODE_3, TIMELINE)]);
-        commit_steps(&mut cluster);
+    let [mut cluster, mut fork] = [(); 2].map(|()| start_idle_cluster(4, 2, |_| {}));
+    for (generation, ids) in [(1, [1, 3, 4]), (2, [1, 2, 3])] {
+        start_move(&mut fork, generation, &ids);
+        fork.run_for(ms(4_000));
     }
+    let members = &fork.get_replicator(NODE_3).get_replica_status(TIMELINE).unwrap().membership.members;
+    assert!(members.iter().any(|member| member.id.node == NODE_2 && member.id.serial > 0), "{members:?}");
+    cluster.kill_node(NODE_3);
+    run_steps(&mut cluster, OTHER_TIMELINE, 200, 1);
+    // Like every rollback, the restart begins a later term.
+    cluster.kill_node(NODE_1);
+    cluster.start_node(NODE_1);
+    cluster.run_for(ms(3_000));
+    run_steps(&mut cluster, TIMELINE, 4, 4);
+    cluster.get_machine(NODE_3).disk = copy_disk(&mut fork, NODE_3);
+    let digest = cluster.describe_replica(NODE_2, TIMELINE).digest;
+    [NODE_1, NODE_4].into_iter().for_each(|node| cluster.kill_node(node));
+    cluster.start_node(NODE_3);
+    assert_leaderless(&mut cluster);
+    assert_eq!(cluster.describe_replica(NODE_2, TIMELINE).digest, digest);
+    cluster.start_node(NODE_1);
+    cluster.run_until(ms(20_000), |cluster| list_diverged_replicas(cluster) == [(NODE_3, TIMELINE)]);
+    commit_steps(&mut cluster);
 }
 
 #[test]
@@ -166,14 +142,9 @@ fn only_the_minority_diverges_whatever_the_lengths_of_the_logs() {
     check_seeds(|seed| {
         let mut rng = SmallRng::seed_from_u64(seed);
         let mut cluster = start_forked_cluster(rng.random_range(1..30), 1, rng.random_range(1..30));
-        let is_finalized_first = rng.random();
-        if is_finalized_first {
-            cluster.finalize_upgrade();
-        }
         cluster.step_probability = [0.0, 0.05][rng.random_range(0..2)];
         cluster.start_node(NODE_3);
         cluster.run_for(ms(rng.random_range(0..1_000)));
-        cluster.finalize_upgrade();
         cluster.run_for(ms(2_000));
         commit_steps(&mut cluster);
         commit_steps(&mut cluster);
@@ -192,7 +163,6 @@ fn start_cluster_with_later_serial(move_count: u64) -> Cluster {
     run_steps(&mut cluster, TIMELINE, 40, 1);
     run_steps(&mut cluster, OTHER_TIMELINE, 400, 1);
     cluster.get_machine(NODE_3).disk = copy_disk(&mut fork, NODE_3);
-    cluster.finalize_upgrade();
     cluster.start_node(NODE_3);
     wait_for_detection(&mut cluster);
     cluster.run_for(ms(2_000));
@@ -318,30 +288,25 @@ fn start_cluster_with_later_member(moves: &[[u32; 3]], step_count: u64, forked_s
 #[test]
 fn later_member_of_another_history_overwrites_no_acknowledged_entry() {
     for moves in [&[[1, 2, 4]][..], &[[1, 3, 4], [1, 2, 4]]] {
-        for newest_version in [ClusterVersion::FIRST, ClusterVersion::SECOND] {
-            let mut cluster = start_cluster_with_later_member(moves, 1, 5);
-            let step_count = get_step_count(&cluster);
-            cluster.get_machine(NODE_4).newest_version = newest_version;
-            [NODE_4, NODE_1, NODE_2].into_iter().for_each(|node| cluster.start_node(node));
-            // Node 4 campaigns first.
-            cluster.cut_links.extend([(NODE_1, NODE_2), (NODE_2, NODE_1)]);
-            cluster.run_for(ms(400));
-            cluster.cut_links.clear();
-            cluster.run_for(ms(10_000));
-            for node in [NODE_1, NODE_2] {
-                assert_eq!(cluster.describe_replica(node, TIMELINE).turn_count, step_count, "moves={moves:?}");
-            }
-            commit_steps(&mut cluster);
-            if newest_version == ClusterVersion::SECOND {
-                cluster.run_until(ms(10_000), |cluster| list_diverged_replicas(cluster) == [(NODE_4, TIMELINE)]);
-            }
+        let mut cluster = start_cluster_with_later_member(moves, 1, 5);
+        let step_count = get_step_count(&cluster);
+        [NODE_4, NODE_1, NODE_2].into_iter().for_each(|node| cluster.start_node(node));
+        // Node 4 campaigns first.
+        cluster.cut_links.extend([(NODE_1, NODE_2), (NODE_2, NODE_1)]);
+        cluster.run_for(ms(400));
+        cluster.cut_links.clear();
+        cluster.run_for(ms(10_000));
+        for node in [NODE_1, NODE_2] {
+            assert_eq!(cluster.describe_replica(node, TIMELINE).turn_count, step_count, "moves={moves:?}");
         }
+        commit_steps(&mut cluster);
+        cluster.run_until(ms(10_000), |cluster| list_diverged_replicas(cluster) == [(NODE_4, TIMELINE)]);
     }
 }
 
 /// Node 2 alone cannot prove that the membership is unchanged, and node 4 has fewer steps in a log with later terms.
 #[test]
-fn later_member_that_disagrees_gets_no_vote_at_cluster_version_1() {
+fn later_member_that_disagrees_gets_no_vote() {
     let mut cluster = start_cluster_with_later_member(&[[1, 2, 4]], 30, 5);
     [NODE_2, NODE_4].into_iter().for_each(|node| cluster.start_node(node));
     let term = cluster.describe_replica(NODE_2, TIMELINE).term;
@@ -356,9 +321,7 @@ fn later_member_that_disagrees_gets_no_vote_at_cluster_version_1() {
 /// Node 2 has missed the whole move, and is needed for a majority, whether or not the removed node 3 still runs.
 #[test]
 fn later_member_of_the_same_history_gets_the_vote_of_a_replica_that_is_behind() {
-    for (is_node_3_running, newest_version) in
-        [(false, ClusterVersion::SECOND), (true, ClusterVersion::SECOND), (true, ClusterVersion::FIRST)]
-    {
+    for is_node_3_running in [false, true] {
         let mut cluster = start_idle_cluster(4, 1, |_| {});
         cluster.accept_rollback();
         cluster.run_for(ms(3_000));
@@ -368,7 +331,6 @@ fn later_member_of_the_same_history_gets_the_vote_of_a_replica_that_is_behind() 
         commit_steps(&mut cluster);
         [NODE_1, NODE_3, NODE_4].into_iter().for_each(|node| cluster.kill_node(node));
         for node in [NODE_3, NODE_4].into_iter().filter(|&node| node == NODE_4 || is_node_3_running) {
-            cluster.get_machine(node).newest_version = newest_version;
             cluster.start_node(node);
         }
         cluster.start_node(NODE_2);

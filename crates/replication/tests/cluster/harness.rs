@@ -81,8 +81,6 @@ pub struct Machine {
     pub is_disk_stalled: bool,
     pub is_checkpoint_stalled: bool,
     pub is_paused: bool,
-    /// With the first, the next process announces release 0.4.0.
-    pub newest_version: ClusterVersion,
     /// How far the wall clock is behind when the node starts.
     pub start_clock_lag: Duration,
     /// What the checkpoint jobs have passed to the record and the archive.
@@ -126,8 +124,6 @@ pub struct Cluster {
     pub recorded_messages: Option<Vec<(NodeId, NodeId, Vec<u8>)>>,
     /// Whether the state store shows a checkpoint for a while before its job has finished, as a real one does.
     pub is_checkpoint_visible_early: bool,
-    /// That of the nodes that start from now on.
-    pub active_version: ClusterVersion,
     pub frame_count: u64,
     pub sent_bytes: u64,
     /// That of the nodes that start from now on.
@@ -152,7 +148,6 @@ impl Cluster {
             confirmation_probability: 0.0,
             recorded_messages: None,
             is_checkpoint_visible_early: false,
-            active_version: ClusterVersion::FIRST,
             frame_count: 0,
             sent_bytes: 0,
             config,
@@ -172,20 +167,12 @@ impl Cluster {
             is_disk_stalled: false,
             is_checkpoint_stalled: false,
             is_paused: false,
-            newest_version: ClusterVersion::SECOND,
             start_clock_lag: Duration::ZERO,
             recorded_runs: Vec::new(),
             process: None,
         };
         self.machines.insert(node, machine);
         self.start_node(node);
-    }
-
-    pub fn finalize_upgrade(&mut self) {
-        self.active_version = ClusterVersion::SECOND;
-        for process in self.machines.values_mut().filter_map(|machine| machine.process.as_mut()) {
-            process.replicator.set_active_version(ClusterVersion::SECOND);
-        }
     }
 
     pub fn get_now(&self) -> Now {
@@ -226,10 +213,8 @@ impl Cluster {
         let log_start = machine.disk.store.get_log_start().unwrap();
         let writer = open_log(machine.disk.log.share(), LogOptions::for_simulation(seed), log_start).unwrap();
         let disk_condition = if machine.is_disk_copied { DiskCondition::Copied } else { DiskCondition::Intact };
-        let config =
-            Config { node, seed, disk_condition, newest_version: machine.newest_version, ..self.config.clone() };
+        let config = Config { node, seed, disk_condition, ..self.config.clone() };
         let mut replicator = Replicator::open(now, config, machine.disk.store.clone(), &writer.get_handle()).unwrap();
-        replicator.set_active_version(self.active_version);
         // No test of this layer loses all disks of a timeline, so the replicas that exist must prevent a second creation.
         // The directory registers a copy as a disk that covers no existing timeline.
         machine.has_run_on_copy |= machine.is_disk_copied;

@@ -126,10 +126,9 @@ fn replicas_converge_after_random_faults() {
 }
 
 #[test]
-fn no_replica_diverges_after_random_faults_and_acceptances_at_cluster_version_2() {
+fn no_replica_diverges_after_random_faults_and_acceptances() {
     check_seeds(|seed| {
         let mut cluster = create_cluster(seed);
-        cluster.finalize_upgrade();
         if seed % 2 == 0 {
             run_faults(&mut cluster, seed)
         } else {

@@ -21,7 +21,6 @@ fn run_uploads(cluster: &mut Cluster, stall_starts: [Option<Duration>; 3], durat
 #[test]
 fn node_transfers_its_leaderships_only_while_its_peers_upload() {
     let mut cluster = start_cluster(3, 2, |_| {});
-    cluster.finalize_upgrade();
     let now = cluster.now;
     run_uploads(&mut cluster, [0, 1_000, 2_000].map(|delay_ms| Some(now + ms(delay_ms))), ms(20_000));
     // The archive is back, and node 1 is the last to notice.

@@ -1,7 +1,7 @@
 //! Task queues across deploys, and in concurrent async functions.
 
-use vatline_bundle::DeployMode;
-use vatline_model::{ClusterVersion, ErrorCode, Reference, SupportedVersions, admin::directory::Application};
+use vatline_bundle::{Bundle, DeployMode};
+use vatline_model::{ErrorCode, Reference, admin::directory::Application};
 use vatline_value::Value;
 
 use crate::{backfills::describe_bundle, cluster::*, harness::*};
@@ -125,46 +125,33 @@ fn a_change_of_one_input_needs_a_confirmation_although_another_queue_keeps_its_t
     cluster.deploy(&format_queues(&["{ address: string }", user, "number"]));
 }
 
-/// Compiles a root with `members` and a `MailQueue` with `queue_members`, with the queue's class of `cluster_version`.
-fn build_queue_application(members: &str, queue_members: &str, cluster_version: ClusterVersion) -> Application {
+/// Compiles a root whose tasks reply to `method`.
+fn build_queue_application(method: &str, other_method: &str) -> Application {
     let directory = tempfile::tempdir().unwrap();
     let path = directory.path().join("app.ts");
     let source = format!(
         "import {{ Persistent, create, getRef, type Ref }} from 'vatline';
          import {{ TaskQueue }} from 'vatline/tasks';
-         export class MailQueue extends TaskQueue<string, string> {{ {queue_members} }}
-         export default class Root extends Persistent {{ createQueue() {{ return create(MailQueue, []); }} {members} }}"
+         export class MailQueue extends TaskQueue<string, string> {{}}
+         export default class Root extends Persistent {{
+           createQueue() {{ return create(MailQueue, []); }}
+           count = 0; {method}(id: string, outcome: unknown) {{ this.count += 1; }} {other_method}() {{}}
+           sendMail(queue: Ref<MailQueue>) {{
+             return queue.enqueueTask('reply', {{ replyTo: getRef(this), replyMethod: '{method}' }});
+           }}
+         }}"
     );
     std::fs::write(&path, source).unwrap();
-    describe_bundle(&vatline_compiler::compile_file_for_cluster(&path, cluster_version).unwrap())
+    describe_bundle(&vatline_compiler::compile_file_with_details(&path).result.unwrap())
 }
 
-#[test]
-fn a_subclass_replaces_no_private_method_of_the_queue_of_cluster_version_1() {
-    let methods = ["deleteTask", "delayTasks", "loadTasks", "getSelf"].map(|name| format!("{name}() {{ throw 1; }}"));
-    let mut harness = Harness::new("export default class Root extends Persistent {}");
-    let application = build_queue_application("", &methods.concat(), ClusterVersion::FIRST);
-    let plan = harness.plan_deploy(&application, DeployMode::Ordinary, &[]);
-    harness.install_application(plan.unwrap().application);
-    let queue = harness.call_for_reference("createQueue", &[]);
-    harness.call_on(queue, "enqueueTask", &[parse_json(r#""mail""#)]).unwrap();
-
-    let mut cluster = Cluster { harness, accepted_changes: Vec::new() };
-    assert_eq!(run_tasks(&mut cluster, queue), ["mail"]);
-    expect_json(cluster.harness.call_on(queue, "getTaskCount", &[]), "0");
+/// Returns `build_queue_application("handleMail", "first")` with the queue of release 0.4.0, as 0.5.0 compiled it at cluster version 1.
+fn load_earlier_queue_application() -> Application {
+    describe_bundle(&Bundle::decode(include_bytes!("../earlier_formats/task-queue-0.4.0.bin")).unwrap())
 }
 
 #[test]
 fn a_deploy_keeps_the_reply_method_of_a_task_without_a_reservation() {
-    let build_application = |method: &str, other_method: &str, cluster_version| {
-        let members = format!(
-            "count = 0; {method}(id: string, outcome: unknown) {{ this.count += 1; }} {other_method}() {{}}
-             sendMail(queue: Ref<MailQueue>) {{
-               return queue.enqueueTask('reply', {{ replyTo: getRef(this), replyMethod: '{method}' }});
-             }}"
-        );
-        build_queue_application(&members, "", cluster_version)
-    };
     let try_deploy = |harness: &mut Harness, application: Application| {
         let plan = harness.plan_deploy(&application, DeployMode::Ordinary, &[])?;
         harness.perform_dry_run(&plan).map_err(|failure| failure.message)?;
@@ -172,42 +159,32 @@ fn a_deploy_keeps_the_reply_method_of_a_task_without_a_reservation() {
         harness.install_application(plan.application);
         harness.finish_backfill().map(|()| backfill_count).map_err(|failure| failure.message)
     };
-    let (first, newest) = (ClusterVersion::FIRST, SupportedVersions::THIS_RELEASE.newest);
     let mut harness = Harness::new("export default class Root extends Persistent {}");
-    try_deploy(&mut harness, build_application("handleMail", "first", first)).unwrap();
+    try_deploy(&mut harness, load_earlier_queue_application()).unwrap();
     let queue = harness.call_for_reference("createQueue", &[]);
     harness.call_on(queue, "enqueueTask", &[parse_json(r#""mail""#)]).unwrap();
     harness.call("sendMail", &[queue.into()]).unwrap();
-    for (other_method, cluster_version) in [("second", first), ("third", newest), ("fourth", newest), ("fifth", newest)]
-    {
-        let result = try_deploy(&mut harness, build_application("handleResult", other_method, cluster_version));
+    for other_method in ["second", "third", "fourth", "fifth"] {
+        let result = try_deploy(&mut harness, build_queue_application("handleResult", other_method));
         assert!(result.as_ref().is_err_and(|message| message.contains("replyMethod=handleMail")), "{result:?}");
-        try_deploy(&mut harness, build_application("handleMail", other_method, cluster_version)).unwrap();
+        try_deploy(&mut harness, build_queue_application("handleMail", other_method)).unwrap();
     }
-    assert_eq!(try_deploy(&mut harness, build_application("handleMail", "fifth", newest)), Ok(0));
+    assert_eq!(try_deploy(&mut harness, build_queue_application("handleMail", "fifth")), Ok(0));
 
     let mut cluster = Cluster { harness, accepted_changes: Vec::new() };
     assert_eq!(run_tasks(&mut cluster, queue), ["mail", "reply"]);
     ["forwardOutcome", "handleMail"].into_iter().for_each(|method| deliver_messages(&mut cluster, method));
-    try_deploy(&mut cluster.harness, build_application("handleResult", "fifth", newest)).unwrap();
+    try_deploy(&mut cluster.harness, build_queue_application("handleResult", "fifth")).unwrap();
 }
 
 #[test]
 fn known_issue_a_task_of_cluster_version_1_that_follows_the_dry_run_loses_its_reply_method() {
-    let plan_deploy = |harness: &Harness, method: &str, cluster_version| {
-        let members = format!(
-            "{method}(id: string, outcome: unknown) {{}}
-             sendMail(queue: Ref<MailQueue>) {{
-               return queue.enqueueTask('mail', {{ replyTo: getRef(this), replyMethod: '{method}' }});
-             }}"
-        );
-        let application = build_queue_application(&members, "", cluster_version);
-        harness.plan_deploy(&application, DeployMode::Ordinary, &[]).unwrap()
-    };
+    let plan_deploy =
+        |harness: &Harness, application| harness.plan_deploy(&application, DeployMode::Ordinary, &[]).unwrap();
     let mut harness = Harness::new("export default class Root extends Persistent {}");
-    harness.install_application(plan_deploy(&harness, "handleMail", ClusterVersion::FIRST).application);
+    harness.install_application(plan_deploy(&harness, load_earlier_queue_application()).application);
     let queue = harness.call_for_reference("createQueue", &[]);
-    let plan = plan_deploy(&harness, "handleResult", SupportedVersions::THIS_RELEASE.newest);
+    let plan = plan_deploy(&harness, build_queue_application("handleResult", "first"));
     harness.perform_dry_run(&plan).unwrap();
     harness.call("sendMail", &[queue.into()]).unwrap();
     harness.install_application(plan.application);

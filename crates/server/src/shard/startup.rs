@@ -52,6 +52,7 @@ impl ShardPlan {
     pub fn recover_shard(self, inbox: Inbox) -> anyhow::Result<Shard> {
         let mut clock = Clock::new();
         let DataDirectory { condition, log, store } = self.open_data_directory()?;
+        self.stored_version.raise_version(self.options.settings.directory.supported_versions.oldest)?;
         let Self { config, options, secrets, known_members, shard_counts, record_quota, console, stored_version } =
             self;
         let is_first_shard = config.node_id.shard_index() == 0;

@@ -36,8 +36,8 @@ use crate::{
     stored_version::StoredVersion,
 };
 
-/// Excludes the releases up to 0.3.0. Later changes of the protocol belong to a [`ClusterVersion`] instead.
-const PEER_PROTOCOL_VERSION: u32 = 4;
+/// Excludes the releases up to 0.5.0. A change that allows a rolling upgrade belongs to a [`ClusterVersion`] instead.
+const PEER_PROTOCOL_VERSION: u32 = 5;
 /// The first byte of a frame that has the sender's new [`ClusterVersion`].
 const VERSION_FRAME_TAG: u8 = 240;
 pub const MAX_PEER_FRAME_BYTES: usize = 256 << 20;
@@ -298,7 +298,8 @@ impl Transport {
         let (protocol_version, node): (u32, NodeId) = postcard::from_bytes(frame).map_err(describe_error)?;
         if protocol_version != PEER_PROTOCOL_VERSION {
             return Err(StreamError::Protocol(format!(
-                "node_id={node} has peer_protocol_version={protocol_version}, expected {PEER_PROTOCOL_VERSION}"
+                "node_id={node} has peer_protocol_version={protocol_version}, expected {PEER_PROTOCOL_VERSION}; these releases \
+                 cannot share a cluster, so stop all nodes and start them with the newer one"
             )));
         }
         let PeerHello { cluster_version, .. } = postcard::from_bytes(frame).map_err(describe_error)?;

@@ -47,15 +47,15 @@ pub struct MembershipHistory {
     pub disks: BTreeMap<NodeId, BTreeSet<u64>>,
 }
 
-/// No change has a higher risk than the membership before it, its target and `accepted_risk`, unless it removes a lost disk.
-pub fn check_failure_domains(history: &MembershipHistory, accepted_risk: DomainRisk) -> Result<(), Violation> {
+/// No change has a higher risk than the membership before it and its target, unless it removes a lost disk.
+pub fn check_failure_domains(history: &MembershipHistory) -> Result<(), Violation> {
     for (&(timeline, version), next) in &history.memberships {
         let previous = version.checked_sub(1).and_then(|version| history.memberships.get(&(timeline, version)));
         let Some(previous) = previous else { continue };
         let mut removed = previous.voters.iter().filter(|node| !next.voters.contains(node));
         let has_lost_disk = removed.any(|node| history.disks.get(node).is_some_and(|disks| disks.len() > 1));
         ensure!(
-            has_lost_disk || next.risk <= previous.risk.max(next.target_risk).max(accepted_risk),
+            has_lost_disk || next.risk <= previous.risk.max(next.target_risk),
             Promise::FaultIsolation,
             "timeline={timeline} has committed version={version} {next:?} after {previous:?}"
         );

@@ -19,11 +19,10 @@ pub use peak_fault::PeakFault;
 use rand::{Rng, SeedableRng, rngs::SmallRng, seq::IndexedRandom};
 pub use scale::run_scale_scenario;
 pub use statistics::Statistics;
-use vatline_model::ClusterVersion;
 
 use crate::{
     Simulation,
-    checker::{DomainRisk, Promise, Violation, check_failure_domains, ensure},
+    checker::{Violation, check_failure_domains},
     draw_duration,
     faults::{
         FaultInjector, FaultKind, MAX_SHARD_COUNT, MEMBERSHIP_KINDS, draw_fault_kinds, draw_kinds_with_two_old_copies,
@@ -99,9 +98,6 @@ fn run_fault_scenario(seed: u64, selection: FaultSelection) -> Result<Statistics
         FaultSelection::Domains => {
             options.node_count = rng.random_range(6..=9);
             options.domain_count = if rng.random_bool(0.8) { 3 } else { 4 };
-            if seed % 5 == 4 {
-                options.settings.directory.supported_versions.newest = ClusterVersion::FIRST;
-            }
             let mut kinds = [&MEMBERSHIP_KINDS[..], &[FaultKind::Move; 8], &draw_fault_kinds(&mut rng)].concat();
             kinds.retain(|&kind| kind != FaultKind::RolledBackDisk);
             kinds.extend(rng.random_bool(0.2).then_some(FaultKind::ShardCountChange));
@@ -111,7 +107,6 @@ fn run_fault_scenario(seed: u64, selection: FaultSelection) -> Result<Statistics
     };
     tracing::info!(?options, ?fault_kinds, "scenario");
     let round_trip = options.network_latency * 2 + options.max_sync_time;
-    let is_first_version = options.settings.directory.supported_versions.newest == ClusterVersion::FIRST;
     clear_guesses();
     let mut simulation = Simulation::new(rng.random(), options);
     simulation.cluster.membership_history = (selection == FaultSelection::Domains).then(Default::default);
@@ -151,9 +146,8 @@ fn run_fault_scenario(seed: u64, selection: FaultSelection) -> Result<Statistics
     statistics.add_count("simulation.wrong_guesses", guesses.wrong_count);
     statistics.add_count("simulation.removed_nodes", simulation.has_removed_node().into());
     if let Some(history) = &simulation.cluster.membership_history {
-        check_failure_domains(history, if is_first_version { DomainRisk::Outage } else { DomainRisk::None })?;
+        check_failure_domains(history)?;
         let joint_count = history.memberships.values().filter(|membership| membership.is_joint).count() as u64;
-        ensure!(!is_first_version || joint_count == 0, Promise::Protocol, "version 1 has joint_count={joint_count}");
         statistics.add_count("simulation.joint_configurations", joint_count);
     }
     Ok(statistics)

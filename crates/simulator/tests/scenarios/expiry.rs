@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use vatline_model::{
-    ClusterVersion, ENCODED_UNDEFINED, SessionId, TransactionId,
+    ENCODED_UNDEFINED, SessionId, TransactionId,
     client::{Call, CallKind, RequestBody, ResponseBody},
 };
 use vatline_simulator::{
@@ -43,33 +43,26 @@ fn results_expire_while_another_timeline_of_the_node_has_many_recent_ones() -> T
 
 #[test]
 fn a_repeat_gets_undefined_only_from_a_call_that_returned_it() -> TestResult {
-    for version in [ClusterVersion::FIRST, ClusterVersion::SECOND] {
-        let mut options = ClusterOptions::new(3);
-        options.settings.directory.supported_versions.newest = version;
-        let mut simulation = Simulation::new(1, options);
-        simulation.deploy(4)?;
-        let target = simulation.cluster.key.issue_token(get_target(A));
-        let programs = [true, false, false].map(|is_result_omitted| {
-            encode_payload(&Program { is_result_omitted, ..simulation.generator.create_program(vec![read(A, 0)]) })
-        });
-        let mut send_call = |number: u64, acknowledged: Vec<u64>| {
-            let (id, arguments) =
-                (TransactionId::Numbered { session: SessionId([77; 16]), number }, programs[number as usize].clone());
-            let call =
-                Call { kind: CallKind::Acknowledging, id, target, method: METHOD.into(), arguments, acknowledged };
-            let task = simulation.clients.submit_request(simulation.time(), Route::Leader(A), RequestBody::Call(call));
-            match simulation.wait_for_task(task, TIMEOUT).unwrap() {
-                ResponseBody::Committed { result, .. } => result,
-                response => panic!("number={number} got response={response:?}"),
-            }
-        };
-        assert_eq!(send_call(0, vec![]).unwrap(), ENCODED_UNDEFINED);
-        assert_ne!(send_call(1, vec![]).unwrap(), ENCODED_UNDEFINED);
-        send_call(2, vec![1]);
-        assert_eq!(send_call(0, vec![]).unwrap(), ENCODED_UNDEFINED, "its owner has not acknowledged it");
-        // Until the finalization, a leader of release 0.4.0 may have committed the call without a result.
-        let expected = (version == ClusterVersion::FIRST).then_some(ENCODED_UNDEFINED);
-        assert_eq!(send_call(1, vec![]).as_deref(), expected);
-    }
+    let mut simulation = Simulation::new(1, ClusterOptions::new(3));
+    simulation.deploy(4)?;
+    let target = simulation.cluster.key.issue_token(get_target(A));
+    let programs = [true, false, false].map(|is_result_omitted| {
+        encode_payload(&Program { is_result_omitted, ..simulation.generator.create_program(vec![read(A, 0)]) })
+    });
+    let mut send_call = |number: u64, acknowledged: Vec<u64>| {
+        let (id, arguments) =
+            (TransactionId::Numbered { session: SessionId([77; 16]), number }, programs[number as usize].clone());
+        let call = Call { kind: CallKind::Acknowledging, id, target, method: METHOD.into(), arguments, acknowledged };
+        let task = simulation.clients.submit_request(simulation.time(), Route::Leader(A), RequestBody::Call(call));
+        match simulation.wait_for_task(task, TIMEOUT).unwrap() {
+            ResponseBody::Committed { result, .. } => result,
+            response => panic!("number={number} got response={response:?}"),
+        }
+    };
+    assert_eq!(send_call(0, vec![]).unwrap(), ENCODED_UNDEFINED);
+    assert_ne!(send_call(1, vec![]).unwrap(), ENCODED_UNDEFINED);
+    send_call(2, vec![1]);
+    assert_eq!(send_call(0, vec![]).unwrap(), ENCODED_UNDEFINED, "its owner has not acknowledged it");
+    assert_eq!(send_call(1, vec![]), None);
     Ok(())
 }

@@ -3,8 +3,7 @@
 use std::time::Duration;
 
 use vatline_model::{
-    Caller, ClusterVersion, Key, KeyRange, KeySpace, NodeId, Row, SessionId, TimelineId, Timelines, Timestamp,
-    TransactionId, TurnView,
+    Caller, Key, KeyRange, KeySpace, NodeId, Row, SessionId, TimelineId, Timelines, Timestamp, TransactionId, TurnView,
     client::{Call, CallKind, RequestBody, ResponseBody},
 };
 use vatline_simulator::{
@@ -83,32 +82,24 @@ fn turns_have_the_agreed_time_during_and_after_a_clock_error() -> TestResult {
 }
 
 #[test]
-fn entries_with_turns_have_the_agreed_time_from_the_second_version() -> TestResult {
-    for version in [ClusterVersion::FIRST, ClusterVersion::SECOND] {
-        let mut options = ClusterOptions::new(3);
-        options.settings.directory.supported_versions.newest = version;
-        let mut simulation = Simulation::new(1, options);
-        simulation.deploy(3)?;
-        let leader = simulation.find_leader(A)?;
-        simulation.set_wall_clock_origin(leader, WALL_CLOCK_ORIGIN + Duration::from_secs(600));
-        simulation.run_for(Duration::from_secs(2))?;
-        let start_time = WALL_CLOCK_ORIGIN + simulation.time();
-        let (_, task) = simulation.submit_call(A, vec![append(A, 0)]);
-        expect_commit(&mut simulation, task)?;
-        let expected = start_time - Duration::from_millis(100)..WALL_CLOCK_ORIGIN + simulation.time();
-        simulation.run_for(Duration::from_secs(1))?;
-        for node in simulation.cluster.list_nodes() {
-            let replicator = simulation.cluster.get_machine(node).get_node().unwrap().replicator();
-            let history = replicator.copy_recent_history(A, 0, Timestamp(0), usize::MAX).unwrap();
-            let entries = history.sealed_runs.iter().chain([&history.open_run]).flat_map(|run| run.entries());
-            let time = entries.filter(|entry| entry.turns().next().is_some()).last().unwrap().get_time();
-            let is_expected = time.map(|time| expected.contains(&Duration::from_nanos(time.0)));
-            assert_eq!(
-                is_expected,
-                (version == ClusterVersion::SECOND).then_some(true),
-                "time={time:?} of node={node}"
-            );
-        }
+fn entries_with_turns_have_the_agreed_time() -> TestResult {
+    let mut simulation = Simulation::new(1, ClusterOptions::new(3));
+    simulation.deploy(3)?;
+    let leader = simulation.find_leader(A)?;
+    simulation.set_wall_clock_origin(leader, WALL_CLOCK_ORIGIN + Duration::from_secs(600));
+    simulation.run_for(Duration::from_secs(2))?;
+    let start_time = WALL_CLOCK_ORIGIN + simulation.time();
+    let (_, task) = simulation.submit_call(A, vec![append(A, 0)]);
+    expect_commit(&mut simulation, task)?;
+    let expected = start_time - Duration::from_millis(100)..WALL_CLOCK_ORIGIN + simulation.time();
+    simulation.run_for(Duration::from_secs(1))?;
+    for node in simulation.cluster.list_nodes() {
+        let replicator = simulation.cluster.get_machine(node).get_node().unwrap().replicator();
+        let history = replicator.copy_recent_history(A, 0, Timestamp(0), usize::MAX).unwrap();
+        let entries = history.sealed_runs.iter().chain([&history.open_run]).flat_map(|run| run.entries());
+        let time = entries.filter(|entry| entry.turns().next().is_some()).last().unwrap().get_time();
+        let is_expected = time.map(|time| expected.contains(&Duration::from_nanos(time.0)));
+        assert_eq!(is_expected, Some(true), "time={time:?} of node={node}");
     }
     Ok(())
 }

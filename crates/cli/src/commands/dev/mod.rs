@@ -15,10 +15,7 @@ use tokio::{
     signal::unix::{SignalKind, signal},
     time::sleep,
 };
-use vatline_model::{
-    NodeId,
-    admin::directory::{ClusterStatus, DirectoryRequest},
-};
+use vatline_model::NodeId;
 use vatline_server::{
     ClusterDirectory, ConsoleLog, Server, ServerOptions,
     config::{AllowedOrigin, Config, LogLevel, LoggingConfig},
@@ -129,9 +126,6 @@ async fn deploy_on_change(cluster: &ClusterOptions, entry_path: &Path, accepted_
                 let bundle = compiled.as_ref().map_err(|error| anyhow!("{error}"))?;
                 // A rotation may have replaced the credential or the authority since the last deploy.
                 let client = cluster.create_operator_client()?;
-                let status: ClusterStatus = crate::options::ask_directory(&client, DirectoryRequest::GetStatus).await?;
-                let earlier_bundle = super::deploy::compile_before_finalization(entry_path, status.cluster_version)?;
-                let bundle = earlier_bundle.as_ref().unwrap_or(bundle);
                 deploy_saved_code(&client, build_application(bundle)?, accepted_changes, &cluster.directory).await
             };
             let result = deploy.await;

@@ -1,7 +1,6 @@
 //! Moves between hosts in three failure domains. Nodes 1, 4 and 7 share one, and so on.
 
 use rand::{Rng, seq::SliceRandom};
-use vatline_model::ClusterVersion;
 use vatline_replication::Membership;
 
 use crate::{harness::Disk, *};
@@ -27,17 +26,16 @@ fn list_nodes() -> impl Iterator<Item = NodeId> {
 }
 
 /// Does what the directory does after each start.
-fn configure_nodes(cluster: &mut Cluster, version: ClusterVersion) {
+fn configure_nodes(cluster: &mut Cluster) {
     for node in Vec::from_iter(list_nodes().filter(|&node| cluster.is_running(node))) {
         let replicator = cluster.get_replicator(node);
         replicator.set_failure_domains(list_nodes().map(|host| (host, get_domain(host).to_string())));
-        replicator.set_active_version(version);
     }
 }
 
-fn start_in_domains(seed: u64, ids: &[u32], version: ClusterVersion) -> Cluster {
+fn start_in_domains(seed: u64, ids: &[u32]) -> Cluster {
     let mut cluster = Cluster::new(seed, NODE_COUNT, use_small_limits);
-    configure_nodes(&mut cluster, version);
+    configure_nodes(&mut cluster);
     cluster.create_timelines(1, &get_nodes(ids));
     cluster.wait_for_commits(ms(1_000));
     (cluster.step_probability, cluster.confirmation_probability) = (0.1, 0.05);
@@ -68,14 +66,14 @@ fn move_until_version(cluster: &mut Cluster, ids: &[u32], version: u32) -> Membe
 fn timeline_survives_the_loss_of_any_domain_after_every_step_of_a_move() {
     for ((source, target), domain) in MOVES.into_iter().flat_map(|nodes| (0..3).map(move |domain| (nodes, domain))) {
         for version in 1.. {
-            let mut cluster = start_in_domains(1, source, ClusterVersion::SECOND);
+            let mut cluster = start_in_domains(1, source);
             let membership = move_until_version(&mut cluster, target, version);
             println!("source={source:?} domain={domain} {membership:?}");
             list_nodes().filter(|&node| get_domain(node) == domain).for_each(|node| cluster.kill_node(node));
             cluster.run_for(ms(1_000));
             cluster.wait_for_commits(ms(3_000));
             cluster.heal_faults();
-            configure_nodes(&mut cluster, ClusterVersion::SECOND);
+            configure_nodes(&mut cluster);
             cluster.verify_replicas();
             assert!(is_moved(&get_latest_membership(&cluster)));
             if is_moved(&membership) {
@@ -86,29 +84,15 @@ fn timeline_survives_the_loss_of_any_domain_after_every_step_of_a_move() {
 }
 
 #[test]
-fn first_cluster_version_gives_no_domain_a_majority_and_writes_no_joint_role() {
-    for (source, target) in MOVES {
-        let mut cluster = start_in_domains(1, source, ClusterVersion::FIRST);
-        move_until_version(&mut cluster, target, 1);
-        cluster.run_until(ms(10_000), |cluster| {
-            let membership = get_latest_membership(cluster);
-            let has_majority = |domain| membership.is_majority(|member| get_domain(member.id.node) == domain);
-            assert!(!membership.has_joint_roles() && !(0..3).any(has_majority), "{membership:?}");
-            is_moved(&membership)
-        });
-    }
-}
-
-#[test]
 fn third_voter_comes_from_the_missing_domain() {
-    let mut cluster = start_in_domains(1, &[1, 2, 3], ClusterVersion::SECOND);
+    let mut cluster = start_in_domains(1, &[1, 2, 3]);
     // Node 4 is then a learner, and the first candidate.
     cluster.get_machine(NodeId(4)).is_checkpoint_stalled = true;
     move_until_version(&mut cluster, &[4, 2, 3], 2);
     cluster.kill_node(NODE_2);
     cluster.get_machine(NODE_2).disk = Disk::new(2);
     cluster.start_node(NODE_2);
-    configure_nodes(&mut cluster, ClusterVersion::SECOND);
+    configure_nodes(&mut cluster);
     cluster.run_until(ms(10_000), |cluster| {
         let membership = get_latest_membership(cluster);
         assert!(!membership.is_majority(|member| get_domain(member.id.node) == 1), "{membership:?}");
@@ -132,7 +116,7 @@ fn draw_target(cluster: &mut Cluster) -> Vec<NodeId> {
 
 /// Most faults and most changes of the target hit a joint configuration. Returns the number of those.
 fn interrupt_joint_configurations(seed: u64) -> usize {
-    let (mut cluster, mut joint_count) = (start_in_domains(seed, &[1, 2, 3], ClusterVersion::SECOND), 0);
+    let (mut cluster, mut joint_count) = (start_in_domains(seed, &[1, 2, 3]), 0);
     cluster.message_fault_probability = [0.0, 0.02][seed as usize % 2];
     let disk_loss_generation = cluster.rng.random_range(1..40);
     for generation in 1..30 {
@@ -171,7 +155,7 @@ fn interrupt_joint_configurations(seed: u64) -> usize {
         let message_fault_probability = cluster.message_fault_probability;
         cluster.heal_faults();
         cluster.message_fault_probability = message_fault_probability;
-        configure_nodes(&mut cluster, ClusterVersion::SECOND);
+        configure_nodes(&mut cluster);
     }
     cluster.heal_faults();
     cluster.run_for(ms(9_000));
