@@ -1,5 +1,4 @@
-//! Finds the [`crate::conflicts`] of this node's replicas. Before cluster version 2 it runs only after an accepted rollback,
-//! and only with the peers that run this release.
+//! Finds the [`crate::conflicts`] of this node's replicas.
 //!
 //! Whenever a peer starts or becomes reachable again, each of the two sends the other a summary of every timeline that they
 //! share. The replica that has applied more entries decides, so one that finds itself behind sends its own summary again,

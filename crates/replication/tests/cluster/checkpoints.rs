@@ -10,9 +10,11 @@ const LARGE_LIMIT_BYTES: usize = 5 << 20;
 const VAT: TimelineId = TimelineId(1);
 
 /// Node 1 takes a step in each millisecond in which it is not backlogged. A checkpoint takes `checkpoint_ms` on
-/// `slow_node`. Returns the most log space that a restart of that node would have replayed.
+/// `slow_node`. Returns the most log space that a restart of that node would have replayed after a step.
+///
+/// Without steps, only the witness records of the two peers may follow, in a frame each.
 fn overload_node(cluster: &mut Cluster, slow_node: NodeId, checkpoint_ms: u64) -> u64 {
-    let (mut max_bytes, mut initial_count) = (0, 0);
+    let (mut max_bytes, mut initial_count, mut last_step_ms) = (0, 0, 0);
     for elapsed_ms in 0..5 * checkpoint_ms {
         let started_count = cluster.get_replicator(slow_node).get_report().checkpoints_total;
         if elapsed_ms % checkpoint_ms == 0 {
@@ -21,9 +23,17 @@ fn overload_node(cluster: &mut Cluster, slow_node: NodeId, checkpoint_ms: u64) -
         cluster.get_machine(slow_node).is_checkpoint_stalled = started_count > initial_count;
         if !cluster.get_replicator(NODE_1).is_backlogged(TIMELINE) {
             cluster.run_step(NODE_1, TIMELINE, Urgency::Immediate);
+            last_step_ms = elapsed_ms;
         }
         cluster.run_for(ms(1));
-        max_bytes = max_bytes.max(cluster.get_replicator(slow_node).get_report().uncheckpointed_bytes);
+        let byte_count = cluster.get_replicator(slow_node).get_report().uncheckpointed_bytes;
+        if elapsed_ms < last_step_ms + 50 {
+            max_bytes = max_bytes.max(byte_count);
+        }
+        assert!(
+            byte_count <= max_bytes + 2 * vatline_storage::MIN_FRAME_BYTES as u64,
+            "byte_count={byte_count}, max_bytes={max_bytes}"
+        );
     }
     max_bytes
 }

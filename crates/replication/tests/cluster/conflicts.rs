@@ -244,13 +244,13 @@ fn replica_of_another_history_without_a_known_conflict_removes_no_new_voter() {
         cluster.run_for(ms(3_000));
         let has_replica =
             |cluster: &mut Cluster, node| cluster.get_replicator(node).get_replica_status(TIMELINE).is_some();
+        // Node 4 does not learn from these two that their history has removed its serial.
+        cluster.cut_links.extend([(NODE_4, NODE_1), (NODE_4, NODE_2)]);
         cluster.get_replicator(NODE_1).reconfigure(TIMELINE, generation, &[shard, NODE_2, NODE_4]);
         cluster.run_until(ms(5_000), |cluster| {
             let status = cluster.get_replicator(NODE_2).get_replica_status(TIMELINE).unwrap();
             status.membership.find_member(NODE_4).is_some()
         });
-        // Node 4 does not learn from these two that their history has removed its serial.
-        cluster.cut_links.extend([(NODE_4, NODE_1), (NODE_4, NODE_2)]);
         assert!(has_replica(&mut cluster, NODE_4), "moves={moves:?}");
         cluster.run_for(ms(5_000));
         assert!(has_replica(&mut cluster, shard), "moves={moves:?}");

@@ -191,7 +191,7 @@ fn known_issue_a_task_of_cluster_version_1_that_follows_the_dry_run_loses_its_re
     harness.finish_backfill().unwrap();
 
     let mut cluster = Cluster { harness, accepted_changes: Vec::new() };
-    assert_eq!(run_tasks(&mut cluster, queue), ["mail"]);
+    assert_eq!(run_tasks(&mut cluster, queue), ["reply"]);
     let (message, _) = cluster.harness.store.messages.pop().expect("the task leaves a message");
     expect_failure(cluster.deliver_message(message), ErrorCode::MethodNotAllowed, "handleMail");
 }

@@ -1,0 +1,19 @@
+# Tests that survive a redesign
+
+Several redesigns change the messages between nodes at once. At 0448aee4 that had three costs.
+
+| Problem | Evidence | Change |
+|---|---|---|
+| One generator drew every latency, sync time and crash of a simulated cluster | One new record in the cluster map failed nine tests | Each link, event loop, log, set of worker threads and machine has its own stream (`cluster/random_streams.rs`) |
+| The gate of the known issues failed unless two of nine intermittent bugs appeared | A quiet machine could fail CI | CI omits the intermittent scripts. They stay listed |
+| CI printed no times, and ran its steps one after another | 1,351 s | Static checks, Clippy and the build run side by side, and so do the tests, the browser and the known issues |
+
+**Separate streams do not make a test independent of the protocol.** A new message still shifts the later draws of its own link, and the loop iterations that it causes.
+They only keep that from reaching links and disks that the message does not touch. A stateless draw from the seed, the link and the time was considered and not built: times depend on
+earlier messages too, so it would diverge as soon.
+
+The quick tier selects by module instead of listing slow tests, so that it needs no upkeep. The tests outside real processes took 8,300 s in all on a loaded machine,
+and the 1,748 of 1,907 that each took under 10 s took 1,440 s.
+
+The scripts of fixed bugs are deleted. Two remain, because no test covers their behavior: the bytes of a sequencer's upgrades, and `accept-rollback` with very many idle vats.
+The third such behavior, the time of a large transaction's entry, belongs to the conversion of wall times that cuts replace.
