@@ -700,6 +700,9 @@ impl Placement for Directory {
     fn get_node_count(&self) -> usize {
         self.context.map.get_node_count().max(self.seed_members.len())
     }
+    fn get_host_count(&self) -> usize {
+        self.context.map.members().len().max(self.seed_members.len())
+    }
     fn list_nodes(&self) -> Vec<NodeId> {
         self.get_members().flat_map(|member| self.context.map.iter_shards(member.id)).collect()
     }

@@ -21,6 +21,11 @@ pub trait Placement {
     /// Returns the number of members in constant time. It may include removed ones.
     fn get_node_count(&self) -> usize;
 
+    /// Like [`Self::get_node_count`], but the shards of a host count once.
+    fn get_host_count(&self) -> usize {
+        self.get_node_count()
+    }
+
     /// Reports that the cache seems stale: a timeline is unknown or not hosted where expected, or code is missing.
     /// The directory limits the rate of the resulting requests.
     fn request_refresh(&mut self);

@@ -143,6 +143,8 @@ pub struct Settings {
     pub max_batch_length: usize,
     /// The number of peers in every 10 ms from which a node asks for relays. With fewer, relays would save no packets.
     pub min_hub_peer_count: u32,
+    /// The number of hosts from which a cluster has relays. In a smaller one, a busy node's packets are few and full.
+    pub min_relay_host_count: usize,
     /// The number of fetch rounds after which a transaction moves to the background lane.
     pub max_inline_rounds: u32,
     /// The number of undelivered messages to one timeline at which senders are refused.
@@ -179,6 +181,7 @@ impl Default for Settings {
             hot_conflict_count: 4,
             max_batch_length: 256,
             min_hub_peer_count: 9,
+            min_relay_host_count: 40,
             max_inline_rounds: 8,
             max_outbox_messages: 10_000_000,
             max_delivery_messages: 2048,

@@ -323,7 +323,7 @@ impl Transactions {
                 leader.ship_queued_messages(&mut self.services, host, channel);
             }
         }
-        let has_backlog = self.executor.has_ready_work() || self.sequencers.has_ready_work();
+        let has_backlog = self.executor.has_ready_work() || self.sequencers.has_ready_work(&self.leaders);
         self.interrupted_at = has_backlog.then_some(host.now.monotonic);
         let mut context = Context { host, services: &mut self.services, leaders: &mut self.leaders };
         self.migrations.run_step(&mut self.executor, &mut context, has_backlog);
@@ -335,7 +335,7 @@ impl Transactions {
     /// Returns the monotonic time at which `run` is next needed. It is zero while there is queued work.
     pub fn get_deadline(&self) -> Duration {
         let has_work = self.executor.has_ready_work()
-            || self.sequencers.has_ready_work()
+            || self.sequencers.has_ready_work(&self.leaders)
             || !self.inputs.is_empty()
             || !self.services.fetch_backlog.is_empty();
         let has_bulk_work = self.executor.has_bulk_work() || !self.services.stepping_leaders.is_empty();

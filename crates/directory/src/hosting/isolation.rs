@@ -1,4 +1,4 @@
-//! Gives a node to a **dominant** timeline: one with most of the node's load, and more than that of a whole peer.
+//! Gives a shard to a **dominant** timeline: one with most of the node's load, and more than that of a whole peer.
 //!
 //! If a follower has a much faster processor, the timeline first goes there. Then:
 //!
@@ -31,6 +31,10 @@ const MIN_STEP_SIZE: usize = 4;
 /// A dedication needs this many windows with this many times `min_shedding_load`.
 const MIN_DEDICATION_WINDOW_COUNT: u32 = 15;
 const DEDICATION_LOAD_FACTOR: f64 = 4.0;
+/// At this many times `min_shedding_load`, a timeline takes a large part of a core. Its node then passes on its leaderships in
+/// [`SATURATING_STEP_COUNT`] windows. One of several shards needs this load for a dedication, which saves its host no packets.
+const SATURATING_LOAD_FACTOR: f64 = 60.0;
+const SATURATING_STEP_COUNT: usize = 2;
 /// A timeline has cooled below this fraction of a peer's load, or of the lowest dominant load.
 const COOL_LOAD_FRACTION: f64 = 0.5;
 /// How long a timeline stays cool before its node takes back its leaderships, and before a dedication ends.
@@ -113,21 +117,33 @@ impl Isolation {
             let is_preferred = context.map.get_hosts(timeline)[0] == node;
             return (!is_preferred).then(|| Command::PreferLeaders(vec![(timeline, node)]));
         }
-        self.hot_window_count += u32::from(get_load(timeline) >= DEDICATION_LOAD_FACTOR * min_load);
+        let is_saturating = get_load(timeline) >= SATURATING_LOAD_FACTOR * min_load;
+        let is_whole_host = context.map.get_shard_counts(context.node_id).active == 1;
+        self.hot_window_count +=
+            u32::from(is_saturating || (is_whole_host && get_load(timeline) >= DEDICATION_LOAD_FACTOR * min_load));
         if self.hot_window_count >= MIN_DEDICATION_WINDOW_COUNT
             && can_dedicate_node(&context.map, context.node_id, timeline)
         {
             return Some(Command::DedicateNode(timeline));
         }
-        self.pass_leaderships(context, meter, peer_loads)
+        self.pass_leaderships(context, meter, peer_loads, is_saturating)
     }
 
     /// Passes on idle timelines too, which may wake up, but last.
-    fn pass_leaderships(&mut self, context: &Context, meter: &LoadMeter, peer_loads: &PeerLoads) -> Option<Command> {
+    fn pass_leaderships(
+        &mut self,
+        context: &Context,
+        meter: &LoadMeter,
+        peer_loads: &PeerLoads,
+        is_saturating: bool,
+    ) -> Option<Command> {
         let candidates = list_candidates(context, meter);
         if self.shed_timelines.is_empty() {
             self.step_size = candidates.len().div_ceil(STEP_COUNT).max(MIN_STEP_SIZE);
             self.received_counts.clear();
+        }
+        if is_saturating {
+            self.step_size = self.step_size.max(candidates.len().div_ceil(SATURATING_STEP_COUNT));
         }
         let own_load = meter.get_node_load().latest;
         let mut receivers: BTreeMap<NodeId, f64> = peer_loads.iter().map(|(&node, load)| (node, load.latest)).collect();

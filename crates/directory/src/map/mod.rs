@@ -54,7 +54,7 @@ pub struct ClusterMap {
     moving_timelines: BTreeSet<TimelineId>,
     deploy: Option<Deploy>,
     migration: Option<Migration>,
-    /// The nodes that are reserved for the leadership of one hot timeline.
+    /// The shards that are reserved for the leadership of one hot timeline.
     dedications: BTreeMap<NodeId, TimelineId>,
     /// See [`crate::NodeProfile::archive`].
     archives: BTreeMap<NodeId, String>,

@@ -2,7 +2,7 @@
 //!
 //! Members, their states, copysets and plans are of hosts. Only assignments name shards, and the shard depends on nothing
 //! but the timeline and the host's count. So hosts with equal counts keep a timeline on the same index, and a shard has no more
-//! peers than its host.
+//! peers than its host. The one exception is a dedicated shard, whose other timelines are spread over the rest of its host.
 
 use serde::{Deserialize, Serialize};
 use vatline_model::{
@@ -11,6 +11,7 @@ use vatline_model::{
 };
 
 use super::{ClusterMap, Nodes, RecordKey};
+use crate::planning::mix_bits;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ShardCounts {
@@ -83,10 +84,23 @@ impl ClusterMap {
 
     /// Returns the shard of `timeline` on each of `hosts`.
     pub fn select_shards(&self, timeline: TimelineId, hosts: &[NodeId]) -> Nodes {
-        hosts
-            .iter()
-            .map(|&host| host.with_shard(select_shard_index(timeline, self.get_shard_counts(host).active)))
-            .collect()
+        hosts.iter().map(|&host| self.select_shard(timeline, host)).collect()
+    }
+
+    fn select_shard(&self, timeline: TimelineId, host: NodeId) -> NodeId {
+        let count = self.get_shard_counts(host).active;
+        let shard = host.with_shard(select_shard_index(timeline, count));
+        let is_displaced = self.dedications.get(&shard).is_some_and(|&dedicated| dedicated != timeline);
+        if !is_displaced || count == 1 || timeline == TimelineId::DIRECTORY {
+            return shard;
+        }
+        let offset = 1 + (mix_bits(timeline.0.into()) % u64::from(count - 1)) as u8;
+        host.with_shard((shard.shard_index() + offset) % count)
+    }
+
+    /// Returns the timeline to which the only shard of `host` is dedicated.
+    pub fn get_host_dedication(&self, host: NodeId) -> Option<TimelineId> {
+        self.dedications.get(&host).copied().filter(|_| self.get_shard_counts(host).active == 1)
     }
 
     /// Iterates over the shards of `host` that can share timelines with `shard`.

@@ -1,13 +1,16 @@
-//! Limits the **dedicated** nodes. Such a node leads one hot timeline, is in no copyset, and receives no other replica.
+//! Limits the **dedicated** shards. Such a shard leads one hot timeline, and receives no other replica.
 //!
-//! A host with several shards is never dedicated, because one timeline can use only one of them.
+//! The other shards of its host take those replicas. A host that has no other shard is in no copyset instead, which only a large
+//! cluster can afford.
+
+use std::collections::BTreeSet;
 
 use vatline_model::{NodeId, TimelineId, admin::directory::MemberState};
 
 use super::{MAX_REPLICA_COUNT, domains::Domains};
-use crate::map::ClusterMap;
+use crate::map::{ClusterMap, select_shard_index};
 
-/// The number of active nodes that a cluster needs for each new dedication, and to keep each one.
+/// The number of active hosts that a cluster needs for each new dedication of a whole host, and to keep each one.
 const MIN_NODES_PER_NEW_DEDICATION: usize = 20;
 const MIN_NODES_PER_DEDICATION: usize = 10;
 
@@ -33,14 +36,17 @@ pub(super) fn prune_dedications(map: &mut ClusterMap) {
 
 fn is_preferred_leader(map: &ClusterMap, node: NodeId, timeline: TimelineId) -> bool {
     map.get_state(node) == Some(MemberState::Active)
+        && select_shard_index(timeline, map.get_shard_counts(node).active) == node.shard_index()
         && map.get_assignment(timeline).is_some_and(|assignment| assignment.goal()[0] == node)
 }
 
-/// Returns true if `nodes` are few enough, and no timeline needs them to span the failure domains.
-fn can_spare_nodes(map: &ClusterMap, nodes: &[NodeId], min_nodes_per_dedication: usize) -> bool {
+/// Returns true if the hosts of `shards` differ, those without another shard are few enough, and no timeline needs them to span
+/// the failure domains.
+fn can_spare_nodes(map: &ClusterMap, shards: &[NodeId], min_nodes_per_dedication: usize) -> bool {
+    let hosts: Vec<_> = shards.iter().copied().filter(|&shard| map.get_shard_counts(shard).active == 1).collect();
     let active = Domains::new(map, map.get_nodes_in(&[MemberState::Active]));
-    let others = Domains::new(map, active.nodes().iter().copied().filter(|node| !nodes.contains(node)).collect());
-    nodes.len() * min_nodes_per_dedication <= active.nodes().len()
-        && nodes.iter().all(|&node| map.get_shard_counts(node).active == 1)
+    let others = Domains::new(map, active.nodes().iter().copied().filter(|node| !hosts.contains(node)).collect());
+    BTreeSet::from_iter(shards.iter().map(|shard| shard.host())).len() == shards.len()
+        && hosts.len() * min_nodes_per_dedication <= active.nodes().len()
         && others.domain_count() >= active.domain_count().min(MAX_REPLICA_COUNT.into())
 }

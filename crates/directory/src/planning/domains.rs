@@ -39,7 +39,7 @@ impl Domains {
     /// Takes the dedicated nodes of `map` out of the set. Their domains stay known, since they keep some replicas.
     #[must_use]
     pub fn without_dedicated(self, map: &ClusterMap) -> Self {
-        self.without_nodes(|node| map.dedications().contains_key(&node))
+        self.without_nodes(|node| map.get_host_dedication(node).is_some())
     }
 
     #[must_use]

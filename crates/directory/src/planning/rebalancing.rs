@@ -122,8 +122,8 @@ impl Planner {
         }
         let replica_count = self.choose_replica_count(map, timeline, assignment);
         let is_on_copyset = self.copysets.first().is_some_and(|(copyset, _)| copyset.len() == replica_count);
-        let can_stay = |&node: &NodeId| match map.dedications().get(&node) {
-            Some(&dedicated_timeline) => dedicated_timeline == timeline || assignment.is_pinned,
+        let can_stay = |&node: &NodeId| match map.get_host_dedication(node) {
+            Some(dedicated_timeline) => dedicated_timeline == timeline || assignment.is_pinned,
             None => self.active.contains(node),
         };
         // Its replica count becomes the requested one only when it has finished.
@@ -255,7 +255,7 @@ impl Planner {
 }
 
 fn is_exempt_from_balancing(map: &ClusterMap, timeline: TimelineId, assignment: &Assignment) -> bool {
-    assignment.is_pinned || map.dedications().get(&assignment.goal()[0]) == Some(&timeline)
+    assignment.is_pinned || map.dedications().values().any(|&dedicated| dedicated == timeline)
 }
 
 /// Without a majority a timeline cannot move, so it is planned for when a node returns.

@@ -1,6 +1,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::*;
+use crate::ShardCounts;
 
 /// `domain_count` 0 gives each node its own domain.
 fn build_member(id: u32, domain_count: u32) -> Member {
@@ -232,6 +233,38 @@ fn a_dedication_copies_only_the_replicas_of_its_node_and_respects_failure_domain
     assert_eq!(map.dedications().len(), 5);
     for (&node, &timeline) in map.dedications() {
         assert_eq!((map.count_hosted_timelines(node), map.get_hosts(timeline)[0]), (1, node));
+    }
+}
+
+#[test]
+fn a_dedicated_shard_passes_its_replicas_to_the_rest_of_its_host() {
+    for timeline in (50..54).map(TimelineId) {
+        let mut map = build_map(3, 3, 400);
+        map.get_nodes().into_iter().for_each(|host| map.set_shard_counts(host, ShardCounts { active: 4, running: 4 }));
+        plan_moves(&mut map, Balancing::RepairOnly);
+        finish_moves(&mut map);
+        let list_hosts =
+            |map: &ClusterMap| Vec::from_iter(map.assignments().map(|entry| entry.1.without_shards().hosts().to_vec()));
+        let count_vats =
+            |map: &ClusterMap, shard| map.iter_vats().filter(|&vat| map.get_hosts(vat).contains(&shard)).count();
+        let (hosts, shard) = (list_hosts(&map), dedicate_leader(&mut map, timeline).unwrap());
+        finish_moves(&mut map);
+        assert_eq!(list_hosts(&map), hosts);
+
+        add_timelines(&mut map, 100, DEFAULT_REPLICA_COUNT, |_| true);
+        plan_moves(&mut map, Balancing::Level);
+        finish_moves(&mut map);
+        assert_eq!((map.get_hosts(timeline)[0], count_vats(&map, shard)), (shard, 1));
+        assert!(map.get_hosts(TimelineId::DIRECTORY).contains(&shard.host()));
+        for other in map.iter_shards(shard).filter(|&other| other != shard) {
+            assert!((150..190).contains(&count_vats(&map, other)), "shard={other}");
+            let vat = map.iter_vats().find(|&vat| map.get_hosts(vat)[0] == other).unwrap();
+            assert!(!can_dedicate_node(&map, other, vat));
+        }
+
+        map.set_shard_counts(shard.host(), ShardCounts { active: 1, running: 4 });
+        plan_moves(&mut map, Balancing::RepairOnly);
+        assert!(map.dedications().is_empty());
     }
 }
 

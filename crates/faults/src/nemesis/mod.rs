@@ -35,8 +35,8 @@ use crate::{
 
 /// How long a fault lasts. It is well above every recovery target.
 const FAULT_DURATION: Duration = Duration::from_secs(3);
-/// In a smaller cluster, the sequencer has too few peers to lease relays reliably.
-const MIN_RELAY_NODE_COUNT: u16 = 20;
+/// A smaller cluster has no relays.
+const MIN_RELAY_NODE_COUNT: u16 = 40;
 const OVERLOAD_CALL_COUNT: usize = 5000;
 /// About a millisecond of execution.
 const SPIN_ITERATION_COUNT: i64 = 30_000;

@@ -81,6 +81,7 @@ fn draw_settings(rng: &mut SmallRng) -> Settings {
     vary!(transaction.max_batch_length, [1, 2, 4]);
     vary!(transaction.max_contention_delay, to_durations([5, 50]));
     vary!(transaction.min_hub_peer_count, [0, 1]);
+    transaction.min_relay_host_count = 0;
     vary!(transaction.result_retention, to_durations([1000, 3_600_000]));
     vary!(transaction.max_inline_rounds, [1, 2]);
     vary!(transaction.max_outbox_messages, [4, 16]);

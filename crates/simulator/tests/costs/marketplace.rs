@@ -74,6 +74,8 @@ impl Marketplace {
         };
         // A frame replaces a heartbeat, so subtracting the heartbeats of an idle cluster would hide it.
         options.settings.replication.tick_interval = Duration::from_secs(3600);
+        // The larger cluster stands for one with relays.
+        options.settings.transaction.min_relay_host_count = 30;
         let (mut runner, mut rng) = (ApplicationCluster::new(seed, options), SmallRng::seed_from_u64(1));
         let labels = create_labels(&mut runner);
         let (mut requests, mut buyers) = (Vec::new(), Vec::new());

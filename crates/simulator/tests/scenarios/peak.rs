@@ -111,6 +111,19 @@ fn hot_leader_and_its_successor_survive_the_packets_of_600_nodes() -> TestResult
 }
 
 #[test]
+fn small_cluster_relays_nothing_and_batches_the_submissions_of_one_round_trip() -> TestResult {
+    let defaults = PeakOptions { core_slowdown: Some(1), round_trip_ms: Some(4), ..PeakOptions::default() };
+    let run = run_peak_scenario(0, &PeakOptions { node_count: 12, hot_rate: 4000, seconds: 1, ..defaults })?;
+    let cluster = &run.simulation.cluster;
+    let reports = Vec::from_iter(cluster.list_nodes().map(|node| cluster.get_report(node).unwrap().transactions));
+    assert!(reports.iter().all(|report| report.aggregated_requests_total == 0));
+    let report = reports.iter().max_by_key(|report| report.batches_total).unwrap();
+    let (member_count, batch_count) = (report.batch_members_total, report.batches_total);
+    assert!(member_count >= (10 * batch_count).max(3500), "member_count={member_count} batch_count={batch_count}");
+    Ok(())
+}
+
+#[test]
 fn one_percent_of_lost_packets_at_most_doubles_the_p99() -> TestResult {
     let mut latencies = Vec::new();
     for (loss_percent, max_transport_percent) in [(0.0, 20), (1.0, 25)] {

@@ -66,6 +66,18 @@ impl Leader {
         entry
     }
 
+    /// Announces writes that the caller can postpone. They lose no time while [`Self::is_holding_entry`] is true.
+    pub fn announce_writes(&mut self, services: &mut Services, host: &mut Host) {
+        if self.pacing.immediate_entry > self.committed_entry || self.get_remaining_interval(services, host).is_some() {
+            self.request_paced_commit(services, host);
+        }
+    }
+
+    /// Returns true if the next entry waits for a commit or for a timer.
+    pub fn is_holding_entry(&self) -> bool {
+        self.pacing.is_holding_entry()
+    }
+
     fn get_remaining_interval(&self, services: &Services, host: &Host) -> Option<Duration> {
         let interval = services.router.relays.get_packet_interval()? * PACKET_INTERVALS_PER_ENTRY;
         (self.pacing.immediate_at + interval).checked_sub(host.now.monotonic)

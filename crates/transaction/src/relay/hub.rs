@@ -16,6 +16,7 @@ use super::{Packet, Packets, RENEWAL_INTERVAL, RelayedMessage};
 /// The messages per second for which a hub leases one relay. A small machine spends about a quarter of its core on them.
 const MESSAGE_RATE_PER_RELAY: u32 = 1000;
 const MIN_RELAY_COUNT: usize = 3;
+const MIN_PEERS_PER_RELAY: usize = 4;
 /// A relay writes its packets one after another, so a burst for more nodes is shared between relays.
 const MAX_DESTINATIONS_PER_PACKET: usize = 16;
 /// A longer round trip is a stall, or a distant node.
@@ -65,6 +66,11 @@ pub(super) struct Hub {
 }
 
 impl Hub {
+    /// Returns the messages per second that the relays of one hub can carry.
+    pub fn compute_max_message_rate(host_count: usize) -> usize {
+        (host_count / MIN_PEERS_PER_RELAY).max(MIN_RELAY_COUNT) * MESSAGE_RATE_PER_RELAY as usize
+    }
+
     pub fn has_relays(&self) -> bool {
         self.iter_relays().next().is_some()
     }
@@ -146,7 +152,8 @@ impl Hub {
     ) {
         self.previous_renewal = std::mem::replace(&mut self.latest_renewal, now);
         self.drop_failed_relays(|state| state.unanswered_count >= MAX_UNANSWERED_RENEWAL_COUNT);
-        let relay_count = (message_rate.div_ceil(MESSAGE_RATE_PER_RELAY) as usize).min(peers.len() / 4);
+        let relay_count =
+            (message_rate.div_ceil(MESSAGE_RATE_PER_RELAY) as usize).min(peers.len() / MIN_PEERS_PER_RELAY);
         let relay_count = relay_count.max(MIN_RELAY_COUNT);
         while self.relays.len() > relay_count * 3 / 2 {
             packets.extend(self.relays.pop_last().map(|(node, _)| (node, Packet::Release)));

@@ -4,6 +4,9 @@
 //! more than their content. A node that talks to many more peers than the others becomes a **hub**: it leases a few
 //! **relays**, and exchanges its messages with them, several to a packet.
 //!
+//! Relays cost a trip and a wait, and save nothing if direct packets already carry many messages. So there is no hub in a small
+//! cluster, nor at a message rate for which a quarter of all hosts would have to relay.
+//!
 //! A node that gets a message of a hub through a relay sends its own the same way, and a hub answers
 //! a direct message with an empty one through a relay. Relays keep no state that safety depends on, and may reorder messages.
 //!
@@ -34,7 +37,7 @@ use self::{
     traffic::Traffic,
 };
 use crate::{
-    Host,
+    Host, Settings,
     router::Processes,
     wire::{Body, Reply, Request, SequencerRequest},
 };
@@ -98,6 +101,7 @@ pub(crate) struct Relays {
     /// The monotonic time of the last input.
     now: Duration,
     min_hub_peer_count: u32,
+    min_host_count: usize,
     random: SmallRng,
     traffic: Traffic,
     paths: BTreeMap<NodeId, Path>,
@@ -108,11 +112,12 @@ pub(crate) struct Relays {
 }
 
 impl Relays {
-    pub fn new(node: NodeId, min_hub_peer_count: u32, seed: u64) -> Self {
+    pub fn new(node: NodeId, settings: &Settings, seed: u64) -> Self {
         Self {
             node,
             now: Duration::ZERO,
-            min_hub_peer_count,
+            min_hub_peer_count: settings.min_hub_peer_count,
+            min_host_count: settings.min_relay_host_count,
             random: SmallRng::seed_from_u64(seed),
             traffic: Traffic::default(),
             paths: BTreeMap::new(),
@@ -281,10 +286,19 @@ impl Relays {
         }
     }
 
+    /// A hub keeps its relays up to twice the message rate at which it would lease none.
+    fn needs_relays(&mut self, now: Duration, host_count: usize) -> bool {
+        let is_hub = self.hub.is_some();
+        host_count >= self.min_host_count
+            && self.traffic.is_busy(now, self.min_hub_peer_count, is_hub)
+            && self.traffic.get_mean_message_rate() as usize
+                <= Hub::compute_max_message_rate(host_count) << u32::from(is_hub)
+    }
+
     /// Starts, renews or ends this node's leases.
     pub fn update_hub(&mut self, host: &Host, detours: &mut Detours, processes: &Processes) {
         let now = host.now.monotonic;
-        if !self.traffic.is_busy(now, self.min_hub_peer_count, self.hub.is_some()) {
+        if !self.needs_relays(now, host.placement.get_host_count()) {
             return self.hub.take().into_iter().for_each(|hub| hub.stop(&mut self.packets));
         }
         // A node that is busy with its own requests tells its peers by sending them.

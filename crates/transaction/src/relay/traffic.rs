@@ -7,6 +7,7 @@ use vatline_model::NodeId;
 /// A contact is a peer with which any message is exchanged in one such window.
 const CONTACT_WINDOW_MS: u64 = 10;
 const WINDOWS_PER_PERIOD: u64 = 2;
+const PERIODS_PER_SECOND: u32 = (1000 / (CONTACT_WINDOW_MS * WINDOWS_PER_PERIOD)) as u32;
 /// The number of periods over which the message rate is averaged.
 const PERIOD_COUNT: usize = 12;
 /// A hub ends after this many quiet periods. One in which the node did not run is not quiet, because it may be saturated.
@@ -74,7 +75,12 @@ impl Traffic {
             counts.sum::<u32>().max(self.current.messages) / PERIOD_COUNT as u32,
             self.recent[0].messages.min(self.current.messages),
         );
-        mean.max(latest) * (1000 / (CONTACT_WINDOW_MS * WINDOWS_PER_PERIOD)) as u32
+        mean.max(latest) * PERIODS_PER_SECOND
+    }
+
+    /// Like [`Self::get_message_rate`], but the backlog that a saturated node reads at once does not raise it.
+    pub fn get_mean_message_rate(&self) -> u32 {
+        self.recent.iter().map(|counts| counts.messages).sum::<u32>() / PERIOD_COUNT as u32 * PERIODS_PER_SECOND
     }
 
     fn advance_window(&mut self, now: Duration) -> u64 {

@@ -57,7 +57,7 @@ impl Router {
             node,
             incarnation,
             condition: Condition::default(),
-            relays: Relays::new(node, settings.min_hub_peer_count, random.random()),
+            relays: Relays::new(node, settings, random.random()),
             random,
             timeouts: Timeouts::new(settings, Duration::ZERO, SyncTimes::default(), 0),
             detours: Detours::default(),

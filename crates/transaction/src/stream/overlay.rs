@@ -3,12 +3,13 @@
 //! A branch's snapshot includes the stream's commits up to its watermark. From its vote on, only the stream can change the
 //! cells that it has read. So the snapshot plus the later commits is the state at the branch's turn.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeSet, VecDeque};
 
+use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 use vatline_commit::stream::Slot;
 use vatline_model::{
-    CellValue, Key, KeyRange, KeySpace, Row, RowAddress, TimelineId, Timestamp, decode_counter, encode_counter,
+    CellValue, Key, KeySpace, Row, RowAddress, Scan, TimelineId, Timestamp, decode_counter, encode_counter,
 };
 
 use crate::cells::{Footprint, RowBase, Write};
@@ -47,9 +48,17 @@ struct RowWrites {
     cells: Vec<CellWrites>,
 }
 
+impl RowWrites {
+    fn has_value(&self) -> bool {
+        self.cells.iter().any(|cell| matches!(cell.last_put, Some((_, Some(_)))) || !cell.additions.is_empty())
+    }
+}
+
 #[derive(Debug, Default)]
 pub(super) struct Overlay {
-    rows: BTreeMap<RowAddress, RowWrites>,
+    rows: FxHashMap<RowAddress, RowWrites>,
+    /// Those of `rows` that a snapshot may lack. It has no deleted row, so scans do not pass over them. `None` until the first scan.
+    scan_index: Option<BTreeSet<RowAddress>>,
     /// Each of `rows` once, with a time that is not after its oldest write that is not yet checked for expiry.
     expiry_queue: VecDeque<(Timestamp, RowAddress)>,
     /// Writes up to this timestamp may have been dropped.
@@ -73,6 +82,7 @@ impl Overlay {
                 continue;
             }
             byte_count += key.len() + WRITE_OVERHEAD_BYTES;
+            let indexed_address = self.scan_index.is_some().then(|| RowAddress { timeline, key: key.clone() });
             let writes = self.rows.entry(RowAddress { timeline, key }).or_insert_with_key(|address| {
                 self.expiry_queue.push_back((slot.timestamp, address.clone()));
                 RowWrites::default()
@@ -99,6 +109,13 @@ impl Overlay {
                     written.sum = written.sum.wrapping_add(addition.delta);
                 }
             }
+            if let Some((index, address)) = self.scan_index.as_mut().zip(indexed_address) {
+                if writes.has_value() {
+                    index.insert(address)
+                } else {
+                    index.remove(&address)
+                };
+            }
         }
         self.sizes.push_back((slot.timestamp, byte_count));
         self.byte_count += byte_count;
@@ -115,11 +132,38 @@ impl Overlay {
         row.with_changes(values.iter().map(|(column, value)| (&column[..], value.as_deref())))
     }
 
-    /// Returns the keys in `range` that have writes above `watermark`.
-    pub fn list_keys(&self, timeline: TimelineId, range: &KeyRange, watermark: Slot) -> Vec<Key> {
+    /// Returns the result of `scan` on the sorted rows of `snapshot`, after the writes above `watermark`.
+    pub fn scan_rows(
+        &mut self,
+        timeline: TimelineId,
+        scan: &Scan,
+        snapshot: &[(Key, Row)],
+        watermark: Slot,
+    ) -> Vec<(Key, Row)> {
+        let Scan { range, limit, is_reverse } = scan;
+        if range.is_empty() {
+            return Vec::new();
+        }
+        self.scan_index.get_or_insert_with(|| {
+            self.rows.iter().filter(|(_, writes)| writes.has_value()).map(|(address, _)| address.clone()).collect()
+        });
         let locate = |key: &Key| RowAddress { timeline, key: key.clone() };
-        let rows = self.rows.range(locate(&range.start)..locate(&range.end));
-        rows.filter(|(_, writes)| writes.last_slot > watermark).map(|(address, _)| address.key.clone()).collect()
+        let mut written =
+            self.scan_index.iter().flat_map(|index| index.range(locate(&range.start)..locate(&range.end)));
+        let [start, end] = [&range.start, &range.end].map(|bound| snapshot.partition_point(|(key, _)| key < bound));
+        let mut known = snapshot[start..end].iter();
+        let mut written =
+            std::iter::from_fn(|| if *is_reverse { written.next_back() } else { written.next() }).peekable();
+        let mut known = std::iter::from_fn(|| if *is_reverse { known.next_back() } else { known.next() }).peekable();
+        let merged = std::iter::from_fn(|| {
+            let keys = known.peek().map(|(key, _)| key).into_iter().chain(written.peek().map(|address| &address.key));
+            let address = locate(if *is_reverse { keys.max() } else { keys.min() }?);
+            written.next_if(|other| other.key == address.key);
+            let row = known.next_if(|(key, _)| *key == address.key).map(|(_, row)| row.clone()).unwrap_or_default();
+            let row = self.apply_writes(&address, row, watermark);
+            Some((address.key, row))
+        });
+        merged.filter(|(_, row)| !row.is_empty()).take(*limit as usize).collect()
     }
 
     /// Drops the writes up to `floor` and those beyond [`MAX_BYTE_COUNT`], in at most `max_row_count` rows.
@@ -138,6 +182,7 @@ impl Overlay {
             let writes = self.rows.get_mut(&address).expect("a queued row has writes");
             if writes.last_slot.timestamp <= floor {
                 self.rows.remove(&address);
+                self.scan_index.iter_mut().for_each(|index| _ = index.remove(&address));
                 continue;
             }
             writes.cells.retain_mut(|cell| {
@@ -198,6 +243,10 @@ mod tests {
             let address = RowAddress { timeline: TimelineId(1), key: Key::new(KeySpace::Object) };
             let get_slot = |index: usize| Slot { timestamp: Timestamp(1 + index as u64 / 2), index: index as u32 % 2 };
             let (mut overlay, mut snapshots) = (Overlay::default(), vec![Row::default()]);
+            let scan = Scan::forward(vatline_model::KeyRange::from_space(KeySpace::Object), 1);
+            if floor % 2 == 0 {
+                overlay.scan_rows(address.timeline, &scan, &[], Slot::default());
+            }
             for (kind, column, amount) in writes {
                 let base = if kind == 0 { RowBase::Cleared } else { RowBase::Existing };
                 let mut row = RowFootprint { base, ..RowFootprint::default() };
@@ -216,6 +265,9 @@ mod tests {
                 if overlay.is_complete(get_slot(index)) {
                     let row = overlay.apply_writes(&address, snapshot.clone(), get_slot(index));
                     prop_assert_eq!(&row, snapshots.last().unwrap());
+                    let list_rows = |row: &Row| Vec::from_iter((!row.is_empty()).then(|| (address.key.clone(), row.clone())));
+                    let rows = overlay.scan_rows(address.timeline, &scan, &list_rows(snapshot), get_slot(index));
+                    prop_assert_eq!(rows, list_rows(&row));
                 }
             }
         }

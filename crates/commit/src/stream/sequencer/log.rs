@@ -1,15 +1,15 @@
 //! The retained batches of one stream, and the branches that have not applied them.
 
 use std::{
-    collections::{BTreeMap, BTreeSet, VecDeque},
+    collections::{BTreeMap, BTreeSet},
     sync::Arc,
 };
 
 use vatline_model::{NodeId, TimelineId};
 
-use super::{SequencerEffect, StoredBatch, recovery::Recovery};
+use super::{SequencerEffect, StoredBatch, participants::Participants, recovery::Recovery};
 use crate::{
-    AttemptId, Gate,
+    Gate,
     stream::{Batch, Closure, Envelope, LearnerMessage, MirrorMessage, Slot, Stream, WitnessMessage},
 };
 
@@ -17,13 +17,6 @@ use crate::{
 pub(super) struct RetainedBatch {
     batch: Arc<Batch>,
     unapplied_branch_count: usize,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub(super) struct UnappliedBranch {
-    pub attempt: AttemptId,
-    pub slot: Slot,
-    pub batch_number: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -34,10 +27,7 @@ pub(super) struct StreamLog {
     pub batch_count: u64,
     pub chosen_count: u64,
     pub recovery: Recovery,
-    /// For each participant, in stream order.
-    pub unapplied: BTreeMap<TimelineId, VecDeque<UnappliedBranch>>,
-    /// The last commit that this leader has appended for each participant, even if its batch is forgotten.
-    pub last_commits: BTreeMap<TimelineId, (AttemptId, Slot)>,
+    pub participants: Participants,
     /// The chosen batches that every participant has applied, and that are not deleted yet.
     applied: BTreeSet<u64>,
     /// The batches that were deleted since the last was appended.
@@ -52,8 +42,7 @@ impl StreamLog {
             batches: BTreeMap::new(),
             batch_count: 0,
             chosen_count: 0,
-            unapplied: BTreeMap::new(),
-            last_commits: BTreeMap::new(),
+            participants: Participants::default(),
             applied: BTreeSet::new(),
             forgotten: Vec::new(),
         }
@@ -74,10 +63,6 @@ impl StreamLog {
 
     pub fn get_stored_batch(&self, number: u64) -> StoredBatch {
         StoredBatch { stream: self.stream.clone(), batch: self.batches[&number].batch.clone() }
-    }
-
-    pub fn insert_branch(&mut self, timeline: TimelineId, branch: UnappliedBranch) {
-        self.unapplied.entry(timeline).or_default().push_back(branch);
     }
 
     pub fn insert_batch(&mut self, batch: Arc<Batch>) {
@@ -125,22 +110,17 @@ impl StreamLog {
             self.batches.remove(&number);
         }
         self.batch_count = first_number;
-        self.unapplied.retain(|_, branches| {
-            branches.retain(|branch| branch.batch_number < first_number);
-            !branches.is_empty()
-        });
+        self.participants.discard_branches(first_number);
     }
 
     pub fn record_applied(&mut self, participant: TimelineId, slot: Slot) {
-        while let Some(branches) = self.unapplied.get_mut(&participant)
-            && let Some(UnappliedBranch { batch_number, .. }) = branches.pop_front_if(|branch| branch.slot <= slot)
-        {
-            if branches.is_empty() {
-                self.unapplied.remove(&participant);
+        self.participants.remove_applied(participant, slot, |branch| {
+            let retained = self.batches.get_mut(&branch.batch_number).expect("an unapplied batch is retained");
+            retained.unapplied_branch_count -= 1;
+            if retained.unapplied_branch_count == 0 && branch.batch_number < self.chosen_count {
+                self.applied.insert(branch.batch_number);
             }
-            self.batches.get_mut(&batch_number).expect("an unapplied batch is retained").unapplied_branch_count -= 1;
-            self.mark_if_applied(batch_number);
-        }
+        });
     }
 
     pub fn mark_if_applied(&mut self, number: u64) {

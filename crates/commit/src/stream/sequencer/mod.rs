@@ -1,6 +1,7 @@
 //! The streams of one timeline: the open one, and those whose batches somebody may still need.
 
 mod log;
+mod participants;
 mod recovery;
 
 use std::{collections::BTreeMap, sync::Arc};
@@ -9,10 +10,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use vatline_model::{TimelineId, Timestamp};
 
-use self::{
-    log::{StreamLog, UnappliedBranch},
-    recovery::Recovery,
-};
+use self::{log::StreamLog, participants::UnappliedBranch, recovery::Recovery};
 use super::{
     Ballot, Batch, Branch, Commit, Envelope, Inquiry, MirrorMessage, ParticipantMessage, Quorum, SequencerMessage,
     Slot, Stream, StreamId, WitnessMessage, messages::find_commit,
@@ -76,7 +74,9 @@ impl Sequencer {
             }
             for &Commit { attempt, slot, ref branches, .. } in &batch.commits {
                 let unapplied = UnappliedBranch { attempt, slot, batch_number: batch.number };
-                branches.iter().for_each(|branch| log.insert_branch(branch.timeline, unapplied));
+                branches
+                    .iter()
+                    .for_each(|branch| log.participants.get_or_insert(branch.timeline).unapplied.push_back(unapplied));
             }
             let number = batch.number;
             log.insert_batch(batch);
@@ -158,9 +158,10 @@ impl Sequencer {
         let create_commit = |(index, Executed { attempt, branches, is_contended })| {
             let slot = Slot { timestamp, index };
             let create_branch = |ExecutedBranch { timeline, watermark, amendment }| {
-                log.insert_branch(timeline, UnappliedBranch { attempt, slot, batch_number: number });
+                let participant = log.participants.get_or_insert(timeline);
+                participant.unapplied.push_back(UnappliedBranch { attempt, slot, batch_number: number });
                 // Only the branch's own `watermark` counts, because a salvaged replica can end at its vote.
-                let previous = log.last_commits.insert(timeline, (attempt, slot));
+                let previous = participant.last_commit.replace((attempt, slot));
                 let predecessor = previous.filter(|&(_, slot)| slot > watermark).map(|(attempt, _)| attempt);
                 Branch { timeline, predecessor, amendment }
             };
@@ -203,11 +204,12 @@ impl Sequencer {
     /// Asks the participants about the commits from before `cutoff` that they are not known to have applied.
     pub fn request_confirmations(&self, cutoff: Timestamp, effects: &mut Vec<SequencerEffect>) {
         for log in self.logs.values() {
-            for (&timeline, branches) in &log.unapplied {
-                let is_due = |branch: &&UnappliedBranch| {
-                    branch.slot.timestamp < cutoff && branch.batch_number < log.chosen_count
-                };
-                if let Some(&UnappliedBranch { attempt, slot, .. }) = branches.iter().take_while(is_due).last() {
+            let is_due =
+                |branch: &&UnappliedBranch| branch.slot.timestamp < cutoff && branch.batch_number < log.chosen_count;
+            for (timeline, state) in
+                log.participants.list_states(|state| state.unapplied.front().filter(is_due).is_some())
+            {
+                if let Some(&UnappliedBranch { attempt, slot, .. }) = state.unapplied.iter().take_while(is_due).last() {
                     let message = ParticipantMessage::Confirm { stream: log.stream.clone(), attempt, slot };
                     effects.push(SequencerEffect::Send(Envelope::Participant(timeline, message), Gate::Commit));
                 }

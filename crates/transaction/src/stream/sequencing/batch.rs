@@ -8,12 +8,13 @@ use vatline_commit::stream::{Executed, ExecutedBranch, Slot, StreamId};
 use vatline_model::{ConsoleLine, Execution, Failure, KeySpace, Lane, TimelineId, Timestamp};
 
 use super::{
+    gaps::{Gaps, append_scan},
     source::{PredictedRows, SubmissionSource},
     upgrades::UpgradeIds,
 };
 use crate::{
     Host,
-    cells::Footprint,
+    cells::{Footprint, ScanRead},
     claim::{execute_turn, update_wall_time},
     leader::{Leader, LockRequest, Obstacle},
     services::Services,
@@ -66,8 +67,8 @@ pub(super) struct FormingBatch {
 }
 
 impl FormingBatch {
-    pub fn new(stream: StreamId, timestamp: Timestamp, initial_busy_time: Duration) -> Self {
-        let (predicted, footprint) = (PredictedRows::new(stream), Footprint::default());
+    pub fn new(stream: StreamId, gaps: Gaps, timestamp: Timestamp, initial_busy_time: Duration) -> Self {
+        let (predicted, footprint) = (PredictedRows::new(stream, gaps), Footprint::default());
         let (executed, console_lines) = (Vec::new(), Vec::new());
         Self { timestamp, executed, byte_count: 0, initial_busy_time, console_lines, predicted, footprint }
     }
@@ -82,8 +83,10 @@ impl FormingBatch {
             && (services.settings.is_time_virtual || host.engine.get_busy_time() < self.initial_busy_time + max_time)
     }
 
-    pub fn into_parts(self) -> (Vec<Executed>, Footprint) {
-        (self.executed, Footprint { rows: self.predicted.footprints.into_iter().collect(), ..self.footprint })
+    pub fn into_parts(self) -> (Vec<Executed>, Footprint, Gaps) {
+        let (footprints, mut gaps) = (self.predicted.footprints, self.predicted.gaps);
+        gaps.retain_locked(&self.footprint.scans);
+        (self.executed, Footprint { rows: footprints.into_iter().collect(), ..self.footprint }, gaps)
     }
 
     /// Adds `submission` to the batch, after the upgrades that it requires. After an error the batch has gained only upgrades.
@@ -146,7 +149,8 @@ impl FormingBatch {
         services.counters.executions_total += 1;
         let invocation = &mut invocation.clone();
         update_wall_time(invocation, host, true);
-        let (timelines, predicted, overlay) = (&mut *host.timelines, &mut self.predicted, &remote.overlay);
+        self.predicted.found_gaps.clear();
+        let (timelines, predicted, overlay) = (&mut *host.timelines, &mut self.predicted, &mut remote.overlay);
         let failed_upgrades = &upgrades.failures;
         let source = &mut SubmissionSource { submission, leader, timelines, predicted, overlay, failed_upgrades };
         let (execution, mut workspace) =
@@ -175,7 +179,7 @@ impl FormingBatch {
         let console_lines = std::mem::take(&mut workspace.console_lines);
         let written_bytes = workspace.get_written_byte_count();
         let mut footprints: BTreeMap<TimelineId, Footprint> = workspace.into_unversioned_footprints().collect();
-        let own_footprint = footprints.remove(&leader.timeline).unwrap_or_default();
+        let mut own_footprint = footprints.remove(&leader.timeline).unwrap_or_default();
 
         let mut amended = Vec::with_capacity(branches.len());
         for branch in branches {
@@ -201,7 +205,12 @@ impl FormingBatch {
         {
             return Err(Refusal::TooLarge.into());
         }
+        // The stream has the locks of the gaps already.
+        let clip_scan = |scan: &ScanRead| ScanRead { range: self.predicted.gaps.clip_range(&scan.range), ..*scan };
+        let clipped_scans = own_footprint.scans.iter().map(clip_scan).filter(|scan| !scan.range.is_empty()).collect();
+        let scans = std::mem::replace(&mut own_footprint.scans, clipped_scans);
         let is_contended = self.check_own_footprint(leader, services, host, submission, &own_footprint)?;
+        own_footprint.scans = scans;
 
         let slot = Slot { timestamp: self.timestamp, index: self.executed.len() as u32 };
         let record_branch =
@@ -266,8 +275,9 @@ impl FormingBatch {
     fn add_own_footprint(&mut self, mut footprint: Footprint) {
         crate::record::attach_member_rows(&mut footprint);
         let Footprint { rows, scans, sends, outcomes, turns } = footprint;
+        self.predicted.add_scans(&scans);
         rows.into_iter().for_each(|(key, row)| self.predicted.add_footprint(key, row));
-        self.footprint.scans.extend(scans);
+        scans.into_iter().for_each(|scan| append_scan(&mut self.footprint.scans, scan));
         self.footprint.sends.extend(sends);
         self.footprint.outcomes.extend(outcomes);
         self.footprint.turns.extend(turns);

@@ -1,6 +1,7 @@
 //! The timelines of this node that sequence a stream, or still keep batches of one.
 
 mod batch;
+mod gaps;
 mod mirrors;
 mod source;
 mod timeline;
@@ -24,8 +25,8 @@ use crate::{
 pub(crate) struct Sequencers {
     /// Each has a [`Timer::Sequencer`].
     timelines: BTreeMap<TimelineId, Box<SequencingTimeline>>,
-    /// Those that can execute a batch.
-    ready: VecDeque<TimelineId>,
+    /// Those that have queued submissions. They take turns.
+    queued: VecDeque<TimelineId>,
 }
 
 impl Sequencers {
@@ -39,6 +40,7 @@ impl Sequencers {
     }
 
     pub fn handle_leadership_loss(&mut self, services: &mut Services, timeline: TimelineId) {
+        self.queued.retain(|&other| other != timeline);
         self.timelines.remove(&timeline).into_iter().for_each(|sequencing| sequencing.stop(services));
     }
 
@@ -49,8 +51,11 @@ impl Sequencers {
         host: &mut Host,
         request: SequencerRequest,
     ) {
-        self.get_or_insert(leader, services, host).handle_request(leader, services, host, request);
-        self.schedule_if_ready(leader);
+        let sequencing = self.get_or_insert(leader, services, host);
+        sequencing.handle_request(leader, services, host, request);
+        if sequencing.has_submissions() && !self.queued.contains(&leader.timeline) {
+            self.queued.push_back(leader.timeline);
+        }
     }
 
     pub fn handle_timer(&mut self, leader: &mut Leader, services: &mut Services, host: &mut Host) {
@@ -61,31 +66,30 @@ impl Sequencers {
             self.timelines.remove(&leader.timeline);
         } else {
             schedule_timer(leader, services, host);
-            self.schedule_if_ready(leader);
         }
     }
 
-    fn schedule_if_ready(&mut self, leader: &Leader) {
-        let is_ready = self.timelines.get(&leader.timeline).is_some_and(|sequencing| sequencing.is_ready());
-        if is_ready && !self.ready.contains(&leader.timeline) {
-            self.ready.push_back(leader.timeline);
-        }
+    fn is_ready(&self, leaders: &Leaders, timeline: TimelineId) -> bool {
+        self.timelines[&timeline].is_ready(&leaders[&timeline])
     }
 
     pub fn has_timeline(&self, timeline: TimelineId) -> bool {
         self.timelines.contains_key(&timeline)
     }
 
-    pub fn has_ready_work(&self) -> bool {
-        !self.ready.is_empty()
+    pub fn has_ready_work(&self, leaders: &Leaders) -> bool {
+        self.queued.iter().any(|&timeline| self.is_ready(leaders, timeline))
     }
 
     /// Executes one batch. Returns false if there is none.
     pub fn run_batch(&mut self, leaders: &mut Leaders, services: &mut Services, host: &mut Host) -> bool {
-        let Some(timeline) = self.ready.pop_front() else { return false };
-        if let Some((sequencing, leader)) = self.timelines.get_mut(&timeline).zip(leaders.get_mut(&timeline)) {
-            sequencing.run_batch(leader, services, host);
-            self.schedule_if_ready(leader);
+        let index = self.queued.iter().position(|&timeline| self.is_ready(leaders, timeline));
+        let Some(timeline) = index.and_then(|index| self.queued.remove(index)) else { return false };
+        let (sequencing, leader) =
+            self.timelines.get_mut(&timeline).zip(leaders.get_mut(&timeline)).expect("a queued timeline is led");
+        sequencing.run_batch(leader, services, host);
+        if sequencing.has_submissions() {
+            self.queued.push_back(timeline);
         }
         true
     }

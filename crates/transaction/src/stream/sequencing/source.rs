@@ -4,10 +4,11 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use vatline_commit::stream::StreamId;
-use vatline_model::{Failure, Key, Row, RowAddress, Scan, TimelineId, Timelines};
+use vatline_model::{Failure, Key, KeyRange, Row, RowAddress, Scan, TimelineId, Timelines};
 
+use super::gaps::Gaps;
 use crate::{
-    cells::{RowFootprint, RowSource, overlay_scan},
+    cells::{RowFootprint, RowSource, ScanRead, overlay_scan},
     leader::Leader,
     stream::{PreparedBranch, Submission, overlay::Overlay},
 };
@@ -19,11 +20,14 @@ pub(super) struct PredictedRows {
     rows: BTreeMap<Key, Row>,
     /// The merged reads and writes of the forming batch.
     pub footprints: BTreeMap<Key, RowFootprint>,
+    pub gaps: Gaps,
+    /// Those that the current execution has passed. They are not locked yet.
+    pub found_gaps: Vec<KeyRange>,
 }
 
 impl PredictedRows {
-    pub fn new(stream: StreamId) -> Self {
-        Self { stream, rows: BTreeMap::new(), footprints: BTreeMap::new() }
+    pub fn new(stream: StreamId, gaps: Gaps) -> Self {
+        Self { stream, rows: BTreeMap::new(), footprints: BTreeMap::new(), gaps, found_gaps: Vec::new() }
     }
 
     pub fn read_row(&mut self, leader: &Leader, timelines: &mut dyn Timelines, key: &Key) -> Row {
@@ -34,7 +38,15 @@ impl PredictedRows {
         })
     }
 
+    /// Must precede the [`Self::add_footprint`] of the execution that has made `scans`.
+    pub fn add_scans(&mut self, scans: &[ScanRead]) {
+        self.found_gaps.drain(..).for_each(|gap| self.gaps.insert_gap(gap, scans));
+    }
+
     pub fn add_footprint(&mut self, key: Key, footprint: RowFootprint) {
+        if !self.gaps.is_empty() && !footprint.apply(&Row::default()).is_empty() {
+            self.gaps.record_insertion(&key);
+        }
         self.rows.get_mut(&key).into_iter().for_each(|row| *row = footprint.apply(row));
         self.footprints.entry(key).or_default().append(footprint);
     }
@@ -44,12 +56,20 @@ impl PredictedRows {
         footprints.fold(applied, |row, footprint| footprint.apply(&row))
     }
 
-    fn scan_rows(&self, leader: &Leader, timelines: &mut dyn Timelines, scan: &Scan) -> Vec<(Key, Row)> {
-        let forming = self.footprints.range(scan.range.start.clone()..scan.range.end.clone()).map(|(key, _)| key);
-        let mut keys: Vec<Key> = leader.iter_locked_keys(&scan.range).chain(forming).cloned().collect();
+    fn scan_rows(&mut self, leader: &Leader, timelines: &mut dyn Timelines, scan: &Scan) -> Vec<(Key, Row)> {
+        let clipped = Scan { range: self.gaps.clip_range(&scan.range), ..*scan };
+        if clipped.range.is_empty() {
+            return Vec::new();
+        }
+        let forming = self.footprints.range(&clipped.range.start..&clipped.range.end).map(|(key, _)| key);
+        let mut keys: Vec<Key> = leader.iter_locked_keys(&clipped.range).chain(forming).cloned().collect();
         keys.sort_unstable();
         keys.dedup();
-        overlay_scan(timelines, leader.timeline, scan, keys, |key, row| self.predict_row(leader, key, row)).rows
+        let rows =
+            overlay_scan(timelines, leader.timeline, &clipped, keys, |key, row| self.predict_row(leader, key, row))
+                .rows;
+        self.found_gaps.push(Gaps::find_gap(scan, &rows));
+        rows
     }
 }
 
@@ -59,12 +79,12 @@ pub(super) struct SubmissionSource<'a> {
     pub leader: &'a Leader,
     pub timelines: &'a mut dyn Timelines,
     pub predicted: &'a mut PredictedRows,
-    pub overlay: &'a Overlay,
+    pub overlay: &'a mut Overlay,
     pub failed_upgrades: &'a BTreeMap<Bytes, Failure>,
 }
 
-impl SubmissionSource<'_> {
-    fn get_branch(&self, timeline: TimelineId) -> Option<&PreparedBranch> {
+impl<'a> SubmissionSource<'a> {
+    fn get_branch(&self, timeline: TimelineId) -> Option<&'a PreparedBranch> {
         let branches = &self.submission.branches;
         branches.binary_search_by_key(&timeline, |branch| branch.timeline).ok().map(|index| &branches[index])
     }
@@ -88,16 +108,7 @@ impl RowSource for SubmissionSource<'_> {
             return Some(self.predicted.scan_rows(self.leader, self.timelines, scan));
         }
         let snapshot = &self.get_branch(timeline)?.snapshot;
-        let known = snapshot.rows.iter().filter(|(key, _)| scan.range.contains(key));
-        let mut rows: BTreeMap<Key, Row> = known.cloned().collect();
-        for key in self.overlay.list_keys(timeline, &scan.range, snapshot.watermark) {
-            let address = RowAddress { timeline, key };
-            let row = rows.remove(&address.key).unwrap_or_default();
-            let row = self.overlay.apply_writes(&address, row, snapshot.watermark);
-            rows.insert(address.key, row);
-        }
-        let (rows, limit) = (rows.into_iter().filter(|(_, row)| !row.is_empty()), scan.limit as usize);
-        Some(if scan.is_reverse { rows.rev().take(limit).collect() } else { rows.take(limit).collect() })
+        Some(self.overlay.scan_rows(timeline, scan, &snapshot.rows, snapshot.watermark))
     }
 
     fn find_upgrade_failure(&self, arguments: &[u8]) -> Option<&Failure> {

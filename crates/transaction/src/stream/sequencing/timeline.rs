@@ -13,6 +13,7 @@ use vatline_model::{ConsoleLine, Key, KeySpace, Row, TimelineId, Timestamp, Urge
 
 use super::{
     batch::{FormingBatch, RemoteWrites},
+    gaps::Gaps,
     mirrors::MirrorSearch,
     upgrades::UpgradeIds,
 };
@@ -31,6 +32,10 @@ use crate::{
 pub(crate) const PENDING_BATCH_TAG: u8 = 2;
 /// A stream with more is replaced, because its closure must fit in a row.
 const MAX_RETAINED_BYTES: usize = 6 << 20;
+/// From this size on, participants are asked at once about the commits that they should have reported by then.
+const CONFIRMED_RETAINED_BYTES: usize = MAX_RETAINED_BYTES / 2;
+/// A batch of this length costs little more than its members. Fewer submissions wait while their log entry would.
+const EFFICIENT_BATCH_LENGTH: usize = 32;
 /// An execution costs about as much CPU time as this many row writes, and a whole batch writes a hot row once.
 const WRITES_PER_EXECUTION: u64 = 21;
 /// The number of timers between searches for a better mirror.
@@ -70,6 +75,8 @@ fn probe_recipients(services: &mut Services, host: &mut Host, effects: &[Sequenc
 struct OpenStream {
     remote: RemoteWrites,
     upgrade_ids: UpgradeIds,
+    /// Those that the last batch has locked.
+    gaps: Gaps,
     pending_count: usize,
     retained_bytes: usize,
     /// The number of batches that the mirror should have at the next timer.
@@ -97,7 +104,7 @@ pub(super) struct SequencingTimeline {
     /// By grant id, those of the pending batches that have any.
     console_lines: rustc_hash::FxHashMap<AttemptId, Vec<ConsoleLine>>,
     timer_count: u32,
-    confirmation_time: Duration,
+    confirmed_at: Option<Duration>,
 }
 
 impl SequencingTimeline {
@@ -138,10 +145,15 @@ impl SequencingTimeline {
         self.sequencer.is_empty() && self.search.is_none() && self.queue.is_empty()
     }
 
+    pub fn has_submissions(&self) -> bool {
+        !self.queue.is_empty()
+    }
+
     /// Transactions without branches wait for the pending batches, and then commit directly. If they formed pending batches
     /// of their own, they would keep each other in the stream for good.
-    pub fn is_ready(&self) -> bool {
-        self.sequencer.get_open_stream().is_some()
+    pub fn is_ready(&self, leader: &Leader) -> bool {
+        (self.queue.len() >= EFFICIENT_BATCH_LENGTH || !leader.is_holding_entry())
+            && self.sequencer.get_open_stream().is_some()
             && self.queue.iter().any(|(_, submission)| self.open.pending_count == 0 || !submission.branches.is_empty())
     }
 
@@ -161,6 +173,9 @@ impl SequencingTimeline {
                     self.call_sequencer(leader, services, host, Sequencer::end_stream);
                 }
                 services.record_submission(host, submission.attempt.executor, leader.timeline, self.queue_delay);
+                if self.queue.is_empty() {
+                    leader.announce_writes(services, host);
+                }
                 self.queue.push_back((host.now.monotonic, submission));
                 self.require_stream(leader, services, host);
             }
@@ -182,7 +197,9 @@ impl SequencingTimeline {
 
     pub fn run_batch(&mut self, leader: &mut Leader, services: &mut Services, host: &mut Host) {
         let Some(stream) = self.sequencer.get_open_stream().cloned() else { return };
-        let mut batch = FormingBatch::new(stream.id, services.clock.tick(host.now), host.engine.get_busy_time());
+        let gaps =
+            Some(std::mem::take(&mut self.open.gaps)).filter(|_| self.open.pending_count > 0).unwrap_or_default();
+        let mut batch = FormingBatch::new(stream.id, gaps, services.clock.tick(host.now), host.engine.get_busy_time());
         leader.contention.conflict_pause = services.timeouts().conflict_pause;
         let mut effects = Vec::new();
 
@@ -226,7 +243,12 @@ impl SequencingTimeline {
             self.sequencer.close_attempt(attempt);
         }
 
-        self.queue_delay = self.queue.front().map_or(Duration::ZERO, |(time, _)| host.now.monotonic - *time);
+        // The wait for the entry in flight is no backlog.
+        let oldest = self
+            .queue
+            .front()
+            .filter(|_| self.queue.len() >= EFFICIENT_BATCH_LENGTH.min(services.settings.max_batch_length));
+        self.queue_delay = oldest.map_or(Duration::ZERO, |(time, _)| host.now.monotonic - *time);
         if !batch.executed.is_empty() {
             self.log_batch(leader, services, host, batch, &mut effects);
         }
@@ -249,11 +271,7 @@ impl SequencingTimeline {
         if self.check_mirror(leader) || self.sequencer.has_undecided_stream() {
             self.repeat_requests(services, host, &mut effects);
         }
-        if host.now.monotonic >= self.confirmation_time {
-            self.confirmation_time = host.now.monotonic + services.timeouts().inquiry / 2;
-            let cutoff = horizon.0.saturating_sub(services.timeouts().inquiry.as_nanos() as u64 / 2);
-            self.sequencer.request_confirmations(Timestamp(cutoff), &mut effects);
-        }
+        self.request_confirmations(services, host, &mut effects);
         probe_recipients(services, host, &effects);
         self.execute_effects(leader, services, host, effects);
 
@@ -267,6 +285,21 @@ impl SequencingTimeline {
             self.require_mirror(leader, services, host);
         } else if self.timer_count.is_multiple_of(SEARCH_INTERVAL) {
             self.search = MirrorSearch::start(services, host, leader.timeline, Some(stream));
+        }
+    }
+
+    /// A report is lost with its leader, and its batch would be retained for seconds. At a high rate that would end the stream.
+    fn request_confirmations(&mut self, services: &mut Services, host: &Host, effects: &mut Vec<SequencerEffect>) {
+        let timeouts = *services.timeouts();
+        let (interval, min_age) = if self.open.retained_bytes > CONFIRMED_RETAINED_BYTES {
+            (timeouts.branch, timeouts.branch)
+        } else {
+            (timeouts.inquiry / 2, timeouts.inquiry / 2 + timeouts.horizon_lag)
+        };
+        if self.confirmed_at.is_none_or(|time| host.now.monotonic >= time + interval) {
+            self.confirmed_at = Some(host.now.monotonic);
+            let cutoff = services.clock.get_latest().0.saturating_sub(min_age.as_nanos() as u64);
+            self.sequencer.request_confirmations(Timestamp(cutoff), effects);
         }
     }
 
@@ -309,7 +342,7 @@ impl SequencingTimeline {
     ) {
         let (timeline, timestamp) = (leader.timeline, batch.timestamp);
         let console_lines = std::mem::take(&mut batch.console_lines);
-        let (executed, footprint) = batch.into_parts();
+        let (executed, footprint, gaps) = batch.into_parts();
         host.placement.record_load(timeline, WRITES_PER_EXECUTION * executed.len() as u64);
         if self.open.pending_count == 0 && executed.iter().all(|executed| executed.branches.is_empty()) {
             leader.commit_directly(services, host, &footprint);
@@ -332,6 +365,7 @@ impl SequencingTimeline {
         if !console_lines.is_empty() {
             self.console_lines.insert(grant, console_lines);
         }
+        self.open.gaps = gaps;
         self.open.pending_count += 1;
         self.open.retained_bytes += rows[0].1.get_byte_count();
         host.timelines.close_full_entry(timeline);
