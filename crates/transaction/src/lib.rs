@@ -58,7 +58,7 @@ pub use codec::decode_stored_message;
 pub use executor::{BackgroundJob, JobId, JobResult, TokenKeys};
 pub use leader::{CommittedTurns, CutRows, decide_salvaged_attempts, remove_branches_after_gaps};
 pub use live::WatchRequest;
-pub use prepared_turns::{PreparedTurn, decode_prepared_turns, encode_prepared_turn, find_latest_prepared_time};
+pub use prepared_turns::{PreparedTurn, decode_prepared_turns};
 pub use stream::recover_lost_batches;
 
 use vatline_commit::Process;

@@ -2,15 +2,9 @@
 
 use std::sync::Arc;
 
-use vatline_commit::AttemptId;
-use vatline_model::{Key, KeySpace, NodeId, Row, TimelineId, Timestamp, TurnOrigin, TurnRecord};
+use vatline_model::{Key, KeySpace, Row, TimelineId, Timestamp, TurnOrigin};
 
-use crate::{
-    cells::Footprint,
-    codec::{decode_tagged_rows, encode_row, get_attempt_key},
-    leader::Leader,
-    stream::PENDING_BATCH_TAG,
-};
+use crate::{cells::Footprint, codec::decode_tagged_rows, leader::Leader, stream::PENDING_BATCH_TAG};
 
 /// One timeline's part of a transaction of several, which it has neither committed nor aborted.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -32,25 +26,6 @@ fn decode_footprints(
     let batches =
         decode_tagged_rows(rows, KeySpace::Prepared, Some(PENDING_BATCH_TAG)).map(|footprint| (footprint, None, None));
     Leader::decode_prepared_footprints(rows).into_iter().chain(batches)
-}
-
-/// Returns the latest [time](vatline_model::TurnView::get_time) of the turns that an entry with `clock` prepares. `rows` are its sorted writes,
-/// without the deletions.
-pub fn find_latest_prepared_time(rows: &[(Key, Row)], clock: Timestamp) -> Option<Timestamp> {
-    let get_time = |turn: &TurnRecord| {
-        let mut view = turn.to_view(None);
-        view.timestamp = clock;
-        view.get_time()
-    };
-    decode_footprints(rows).filter_map(|(footprint, ..)| footprint.turns.iter().map(get_time).max()).max()
-}
-
-/// Returns a row that prepares `turn`, for the tests of its readers.
-#[doc(hidden)]
-pub fn encode_prepared_turn(turn: TurnRecord) -> (Key, Row) {
-    let attempt = AttemptId { start: turn.timestamp, executor: NodeId(1), incarnation: 0 };
-    let key = get_attempt_key(KeySpace::Prepared, attempt).with_suffix(&[PENDING_BATCH_TAG]);
-    (key, encode_row(&Footprint { turns: [turn].into(), ..Footprint::default() }))
 }
 
 /// `rows` is sorted, and includes all of [`KeySpace::Prepared`] and [`KeySpace::Acceptor`].

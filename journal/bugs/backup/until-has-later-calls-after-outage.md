@@ -1,4 +1,6 @@
-# `restore --until TIME` with a time in an outage has calls from after the restart (open)
+# `restore --until TIME` with a time in an outage has calls from after the restart
+
+**Fixed** by [refusing such a time](../../decisions/backup/recovery-names-a-cut.md). The rest of this entry describes the deleted conversion.
 
 **Found by** a tester, which is a model: `open/recent/until_has_calls_from_after_outage`. It is a regression of [the fix for omitted calls](until-omits-call-after-outage.md), which stays, since that bug was worse.
 

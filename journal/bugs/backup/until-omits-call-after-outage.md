@@ -28,7 +28,7 @@ In `until_has_later_calls_after_large_transaction`, a footprint that was applied
 
 **Cost.** The plan decodes the writes of the entries around TIME. A call that arrived by TIME, and whose leader failed between its prepare and the next time in its log, extends the cut to that prepare.
 
-**Limit.** An entry that belongs to no call, such as a deploy's, still needs a header or a later call to show a jump just before it. A step forward after TIME can still hide calls
+**Limit,** until [such times were refused](../../decisions/backup/recovery-names-a-cut.md). An entry that belongs to no call, such as a deploy's, still needs a header or a later call to show a jump just before it. A step forward after TIME can still hide calls
 if the hybrid clock was ahead, and their leader's term ends before a full object uploads them: the first after a restart, or a periodic one.
 
 **Tests.** The seeded `an_outage_omits_no_call_whose_turns_follow_the_restart` and `a_later_prepare_of_a_failed_leader_does_not_move_the_cut` failed before. Only its script covers the large transaction.

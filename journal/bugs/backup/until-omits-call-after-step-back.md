@@ -13,7 +13,7 @@ result are maxima over the entries. So the same objects give the same cut or a h
 
 **Cost.** A call that arrived by TIME and waited until after a later call leaves the same entries as the step. If its leader fails between its prepare and the next time in its log, the cut now extends to that prepare, as it already did without the later call.
 
-**Still open.** If the last uploads before the outage were made while the clocks were ahead, their headers seem to cover TIME, and the plan does not read the prepares. The restart has lowered the offset, so the next header
+**Remained open** until [such times were refused](../../decisions/backup/recovery-names-a-cut.md). If the last uploads before the outage were made while the clocks were ahead, their headers seem to cover TIME, and the plan does not read the prepares. The restart has lowered the offset, so the next header
 does not show that the clocks passed TIME again. A fix belongs in the crossings of `clock_steps.rs`, and none was tried. `known_issue_a_step_back_between_the_last_uploads_and_an_outage_omits_a_call` shows it.
 
 **Test.** `a_step_back_before_an_outage_omits_no_call` failed before.

@@ -1,4 +1,4 @@
-"""Damages a vat's block in an early object and the directory's block in a later one, and repeats the failed recovery with the time that
+"""Damages a vat's block in an early object and the directory's block in a later one, and repeats the failed recovery with the cut that
 its error names.
 
 --control damages only the later object.
@@ -11,8 +11,8 @@ from harness import ACCOUNTS_SOURCE, BINARY, IS_CONTROL, WORK_DIRECTORY, create_
 ARCHIVE, BACKUP = WORK_DIRECTORY / "archive", WORK_DIRECTORY / "backup"
 
 
-async def verify_recovery(until):
-    return (await run_program(BINARY, "restore", BACKUP, "--archive", ARCHIVE, "--until", until, "--verify-only"))[::2]
+async def verify_recovery(target):
+    return (await run_program(BINARY, "restore", BACKUP, "--archive", ARCHIVE, target, "--verify-only"))[::2]
 
 
 def flip_bit(path):
@@ -32,21 +32,21 @@ async def check_product():
     await cluster.deploy_source(ACCOUNTS_SOURCE + "export const revision = 2;")
     await asyncio.sleep(3)
     cluster.stop_nodes()
-    assert (result := await verify_recovery("latest"))[0] == 0, result
+    assert (result := await verify_recovery("--until=latest"))[0] == 0, result
 
     errors_by_path = {}
     for path in list_objects():
         flip_bit(path)
-        errors_by_path[path] = (await verify_recovery("latest"))[1]
+        errors_by_path[path] = (await verify_recovery("--until=latest"))[1]
         flip_bit(path)
-    early_path = next(path for path, errors in errors_by_path.items() if "so the last restorable time" in errors)
-    late_path = [path for path, errors in errors_by_path.items() if "so the last restorable time" not in errors and "cannot use" in errors][-1]
+    early_path = next(path for path, errors in errors_by_path.items() if "so the last restorable cut" in errors)
+    late_path = [path for path, errors in errors_by_path.items() if "so the last restorable cut" not in errors and "cannot use" in errors][-1]
     for path in [late_path] if IS_CONTROL else [early_path, late_path]:
         flip_bit(path)
-    errors = (await verify_recovery("latest"))[1]
+    errors = (await verify_recovery("--until=latest"))[1]
     print(errors)
-    exit_code, errors = await verify_recovery(named_time := re.search(r"--until (\S+Z)", errors)[1])
-    return exit_code == 0, f"expected --until {named_time} to be restorable; got exit_code={exit_code} {errors.strip()}"
+    exit_code, errors = await verify_recovery(named_cut := "--at=" + re.search(r"--at (\d+)", errors)[1])
+    return exit_code == 0, f"expected {named_cut} to be restorable; got exit_code={exit_code} {errors.strip()}"
 
 
 run_script(check_product)

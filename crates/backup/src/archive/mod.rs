@@ -4,16 +4,17 @@
 //!    to a local file (`spool`).
 //! 2. A thread uploads the reports and the runs of its leaders as one object (`upload`). It drops the other runs when its peers
 //!    have uploaded them (`peers`). So commits do not wait for the archive until the spool is full.
-//! 3. [`Recovery`] finds the clock up to which the archive is complete (`progress`), and replays it on a backup (`replay`).
+//! 3. [`Recovery`] finds the clock up to which the archive is complete (`progress`), and replays it on a backup (`replay`)
+//!    up to the cut that the operator names (`target`, `clock_readings`).
 //! 4. [`TurnReader`] and [`ArchiveLookup`] read one timeline (`search`).
 //!
 //! # Invariants
 //! - Every replica spools, so until its upload an entry has as many copies as it had in the logs.
 //! - A spool file is deleted only when the archive has all of its runs. Objects are never changed, and may overlap.
 
-mod clock_steps;
+mod authors;
+mod clock_readings;
 mod format;
-mod former_leaders;
 mod identity;
 mod legacy;
 mod lookup;
@@ -27,10 +28,10 @@ mod rollback;
 mod search;
 mod series;
 mod spool;
+mod target;
 #[cfg(test)]
 mod tests;
 mod upload;
-mod wall_time;
 
 use std::{
     cell::RefCell,
@@ -43,17 +44,19 @@ use std::{
 };
 
 use anyhow::Result;
+pub use clock_readings::{CutSource, DatedCut, list_cuts};
 pub use format::{BLOCK_HEADER_BYTES, append_block, decompress_payload, get_block_bytes, split_block};
 use identity::ArchiveIdentity;
 pub use identity::generate_archive_id;
 pub use lookup::{ArchiveLookup, ArchivedRuns};
 pub use prune::prune_archive;
 pub use reader::TurnReader;
-pub use recovery::{Recovery, RecoveryTarget};
+pub use recovery::Recovery;
 use rollback::RollbackDetector;
 use serde::{Deserialize, Serialize};
 use spool::Spool;
 pub use spool::claim_unlabeled_files;
+pub use target::{RecordedTransaction, RecoveryTarget};
 use tokio::sync::Notify;
 use vatline_model::{
     NodeId, Timestamp, UploadProgress,

@@ -10,10 +10,10 @@ use vatline_model::{NodeId, Timestamp};
 
 use super::{
     Shared,
+    clock_readings::convert_to_time,
     format::ObjectId,
     progress::Progress,
     series::{MAX_CONCURRENT_REQUESTS, Series, list_node_series, read_index},
-    wall_time::convert_to_time,
 };
 
 const MAX_POLL_INTERVAL: Duration = Duration::from_secs(30);

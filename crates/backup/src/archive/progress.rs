@@ -84,17 +84,12 @@ impl TimelineProgress {
         self.ranges.insert(start, (first_index, last_index));
     }
 
-    fn has_entries(&self, first_index: u64, last_index: u64) -> bool {
+    pub fn has_entries(&self, first_index: u64, last_index: u64) -> bool {
         last_index < first_index || self.ranges.iter().any(|range| range.0 <= first_index && last_index <= range.1)
     }
 
-    pub fn find_report(&self, node: NodeId) -> Option<&ReplicaReport> {
+    fn find_report(&self, node: NodeId) -> Option<&ReplicaReport> {
         self.reports.iter().find(|(reporter, _)| *reporter == node).map(|(_, report)| report)
-    }
-
-    pub fn find_leader_term(&self, node: NodeId) -> Option<u64> {
-        let report = self.find_report(node)?;
-        matches!(report.role, ReplicaRole::Leader { .. }).then_some(report.term)
     }
 
     fn find_proof(&self, nodes: &BTreeMap<NodeId, NodeProgress>) -> Option<Proof> {
@@ -165,10 +160,6 @@ impl Progress {
 
     pub fn for_node(node: NodeId) -> Self {
         Self { observer: Some(node), ..Self::default() }
-    }
-
-    pub fn get_history(&self) -> HistoryId {
-        self.history
     }
 
     /// Ignores the reports of `node` until its next full ones, because some of their changes are missing.

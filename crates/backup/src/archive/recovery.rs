@@ -6,7 +6,6 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     sync::Arc,
-    time::{Duration, SystemTime},
 };
 
 use anyhow::{Context, Result, bail, ensure};
@@ -14,18 +13,18 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 use object_store::ObjectStore;
 use vatline_directory::CatalogChange;
 use vatline_model::{
-    DeployNumber, NodeId, Row, TimelineId, Timestamp,
+    NodeId, Row, TimelineId, Timestamp,
     admin::{directory::CatalogTimeline, rollback::HistoryId},
 };
-use vatline_replication::{HistoryRun, fold_entries};
+use vatline_replication::{CaptureHeader, HistoryRun, fold_entries};
 
 use super::{
-    clock_steps::{ClockCorrections, NodeHeaders, read_later_headers},
+    RecoveryTarget,
+    authors::EntryAuthors,
+    clock_readings::{ClockReadings, MAX_DISAGREEMENT, convert_to_time, format_time},
     format::{BlockRecord, Index, LOG_DIRECTORY, ObjectId, split_run},
-    former_leaders::FormerLeaders,
     progress::{Point, Progress, get_predecessor},
     series::{PREFETCH_COUNT, Series, list_numbers, read_blocks, read_index},
-    wall_time::{Interval, WallTimes},
 };
 use crate::{Location, Manifest, TimelineRecord};
 
@@ -33,12 +32,23 @@ use crate::{Location, Manifest, TimelineRecord};
 const TIMELINES_PER_OBJECT: usize = 4096;
 const FINAL_OBJECT_COUNT: usize = 256;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum RecoveryTarget {
-    Latest,
-    /// A wall time.
-    Time(Timestamp),
-    BeforeDeploy(DeployNumber),
+/// Dates cuts for the operator. No choice of a cut depends on it.
+pub(super) struct CutTimes {
+    backup_cut: Timestamp,
+    /// Those that a plan has read.
+    headers: Vec<CaptureHeader>,
+}
+
+impl CutTimes {
+    fn estimate_time(&self, cut: Timestamp) -> Timestamp {
+        let nearest = self.headers.iter().min_by_key(|header| header.clock.0.abs_diff(cut.0));
+        nearest.map_or(cut, |header| convert_to_time(header, cut))
+    }
+
+    pub fn describe_restorable_cut(&self, clock: Timestamp) -> String {
+        let cut = clock.max(self.backup_cut);
+        format!("the last restorable cut is --at {} (about {})", cut.0, format_time(self.estimate_time(cut)))
+    }
 }
 
 pub struct Recovery {
@@ -48,20 +58,15 @@ pub struct Recovery {
     pub(super) objects: Vec<(ObjectId, Point)>,
     /// The entry index of the proof of each timeline that has one.
     pub(super) proven_indexes: BTreeMap<TimelineId, u64>,
-    pub(super) times: WallTimes,
-    pub(super) backup_manifest: Manifest,
+    pub(super) times: CutTimes,
     /// That of the backup, with the cut, the code and the timelines of the recovery. The positions are still the backup's.
     pub manifest: Manifest,
-    /// The cut has every call that was acknowledged by this wall time.
+    /// The target's time, or else an estimate of the wall time at the cut.
     pub time: Timestamp,
     /// The wall time of the upload before the last one that was read. By then a healthy cluster is restorable, whatever the interval.
     pub archive_time: Timestamp,
     /// The timeline that is the least complete.
     pub limiting_timeline: TimelineId,
-}
-
-pub(super) fn format_time(time: Timestamp) -> impl std::fmt::Display {
-    humantime::format_rfc3339_millis(SystemTime::UNIX_EPOCH + Duration::from_nanos(time.0))
 }
 
 /// Accepts the location of the nodes' configuration, or that of the backed-up cluster within it.
@@ -85,20 +90,31 @@ pub(super) async fn find_cluster_archive(location: &Location, manifest: &Manifes
 impl Recovery {
     pub async fn plan(location: &Location, manifest: &Manifest, target: RecoveryTarget) -> Result<Self> {
         let location = find_cluster_archive(location, manifest).await?;
-        if let (RecoveryTarget::BeforeDeploy(deploy), Some(code)) = (target, &manifest.code) {
-            ensure!(code.number < deploy, "the backup already has deploy={}; use an earlier backup", code.number);
-        }
+        check_backup_precedes(manifest, target)?;
         let store = location.open_store()?;
-        let planner = Planner::read_archive(&*store, manifest, target)
-            .await
-            .with_context(|| format!("cannot read {location}"))?;
-        let (cut, time) = planner.choose_cut().with_context(|| format!("cannot restore from {location}"))?;
+        let (read_context, restore_context) =
+            (|| format!("cannot read {location}"), || format!("cannot restore from {location}"));
+        let (mut readings, mut omitted_call) = (None, None);
+        if let RecoveryTarget::Time(time) = target {
+            let readings =
+                readings.insert(ClockReadings::read_archive(&*store, manifest, time).await.with_context(read_context)?);
+            if let Some(node) = readings.find_set_back_node() {
+                let cause = format!("the clock of node={node} was later set back to that period");
+                return Err(readings.build_refusal(&cause, manifest.cut, None));
+            }
+            omitted_call = readings.find_omitted_call(&*store).await.with_context(read_context)?;
+        }
+        let mut planner = Planner::new(manifest, target, readings);
+        planner.read_objects(&*store).await.with_context(read_context)?;
+        let cut = planner.choose_cut().with_context(restore_context)?;
+        let time = match &planner.authors {
+            Some(authors) => verify_time(authors, omitted_call, manifest)?,
+            None => planner.times.estimate_time(cut),
+        };
         let proven_indexes = planner.progress.timelines.iter().map(|(id, timeline)| (*id, timeline.proof.entry_index));
-        // The replay must also verify that the archive continues the backup if no entry has followed it.
-        let has_entries = cut > manifest.cut || time > planner.times.get_backup_time();
+        let has_entries = cut > manifest.cut;
         Ok(Self {
             manifest: planner.build_manifest(cut, time),
-            backup_manifest: manifest.clone(),
             time,
             archive_time: planner.archive_time,
             limiting_timeline: planner.limiting_timeline,
@@ -111,6 +127,51 @@ impl Recovery {
     }
 }
 
+fn check_backup_precedes(manifest: &Manifest, target: RecoveryTarget) -> Result<()> {
+    let backup_cut = manifest.cut.0;
+    if let (RecoveryTarget::BeforeDeploy(deploy), Some(code)) = (target, &manifest.code) {
+        ensure!(code.number < deploy, "the backup already has deploy={}; use an earlier backup", code.number);
+    } else if let RecoveryTarget::Cut(cut) = target {
+        ensure!(
+            cut >= manifest.cut,
+            "the backup has cut={backup_cut}, which follows cut={}; use an earlier backup",
+            cut.0
+        );
+    } else if let Some(transaction) = target.get_transaction() {
+        ensure!(
+            transaction.clock > manifest.cut,
+            "the backup has cut={backup_cut}, which follows transaction={transaction}; use an earlier backup"
+        );
+    }
+    Ok(())
+}
+
+/// Returns the time of `authors` if it names their cut. `omitted_call` is the result of [`ClockReadings::find_omitted_call`].
+fn verify_time(
+    authors: &EntryAuthors,
+    omitted_call: Option<(Timestamp, NodeId)>,
+    manifest: &Manifest,
+) -> Result<Timestamp> {
+    let readings = &authors.readings;
+    let (backup_time, follows_backup) = (Timestamp(manifest.start_time_ms * 1_000_000), readings.cut >= manifest.cut);
+    ensure!(
+        follows_backup || readings.time >= backup_time,
+        "the backup began at {}; use an earlier backup",
+        format_time(backup_time)
+    );
+    let (clock, cause) = match authors.find_undated_entry().max(omitted_call) {
+        Some((clock, node)) => (
+            clock,
+            format!(
+                "around then node={node} stopped, restarted or uploaded nothing, or a clock jumped by over {MAX_DISAGREEMENT:?}"
+            ),
+        ),
+        None if follows_backup => return Ok(readings.time),
+        None => (manifest.cut, "no upload shows that it follows the backup".into()),
+    };
+    Err(readings.build_refusal(&cause, manifest.cut, Some(clock.max(readings.cut).max(manifest.cut))))
+}
+
 struct Planner<'a> {
     manifest: &'a Manifest,
     target: RecoveryTarget,
@@ -120,7 +181,9 @@ struct Planner<'a> {
     /// Of all timelines.
     complete: Point,
     limiting_timeline: TimelineId,
-    times: WallTimes,
+    times: CutTimes,
+    /// Of each node's last object.
+    upload_times: BTreeMap<NodeId, Timestamp>,
     archive_time: Timestamp,
     objects: Vec<(ObjectId, Point)>,
     /// The changes after the backup with their clocks, by the index of the directory's entry.
@@ -133,31 +196,31 @@ struct Planner<'a> {
     defects: BTreeMap<NodeId, (String, Timestamp)>,
     /// The defects that valid reports have followed. A later invalidation has another cause, and does not prolong them.
     ended_defects: Vec<(String, Timestamp)>,
-    /// Those that continue after the backup, each from the first object that is read.
-    series: Vec<Series>,
     /// A series has objects before and after the backup's cut, so its reports can be from while the backup was taken.
     has_enclosing_series: bool,
     /// Only for [`RecoveryTarget::Time`].
-    node_headers: BTreeMap<NodeId, NodeHeaders>,
-    corrections: ClockCorrections,
-    former_leaders: FormerLeaders,
+    authors: Option<EntryAuthors>,
     /// The blocks that the plan needs and cannot decode, each with that error and the point that is restorable without its object.
     /// The archive lacks them, unless a copy follows.
     damaged_blocks: Vec<(BlockRecord, String, Point)>,
 }
 
 impl<'a> Planner<'a> {
-    fn new(manifest: &'a Manifest, target: RecoveryTarget) -> Self {
+    fn new(manifest: &'a Manifest, target: RecoveryTarget, readings: Option<ClockReadings>) -> Self {
         let unstarted = manifest.origin.iter().flat_map(|origin| &origin.unstarted_timelines);
         let backup_point = Point { clock: manifest.cut, time: Timestamp(0) };
         Self {
             manifest,
             target,
-            target_clock: matches!(target, RecoveryTarget::Time(_)).then_some(manifest.cut),
+            target_clock: match target {
+                RecoveryTarget::Cut(cut) => Some(cut),
+                _ => readings.as_ref().map(|readings| readings.cut),
+            },
             progress: Progress::for_history(manifest.origin.as_ref().map(|origin| origin.history).unwrap_or_default()),
             complete: backup_point,
             limiting_timeline: TimelineId::DIRECTORY,
-            times: WallTimes::new(manifest.cut),
+            times: CutTimes { backup_cut: manifest.cut, headers: Vec::new() },
+            upload_times: BTreeMap::new(),
             archive_time: Timestamp(0),
             objects: Vec::new(),
             catalog_changes: BTreeMap::new(),
@@ -166,49 +229,15 @@ impl<'a> Planner<'a> {
             defects: BTreeMap::new(),
             ended_defects: Vec::new(),
             damaged_blocks: Vec::new(),
-            series: Vec::new(),
             has_enclosing_series: false,
-            node_headers: BTreeMap::new(),
-            corrections: ClockCorrections::default(),
-            former_leaders: FormerLeaders::default(),
+            authors: readings.map(EntryAuthors::new),
         }
-    }
-
-    /// Starts again with corrected headers if the clocks have gone back around the target's time.
-    async fn read_archive(store: &dyn ObjectStore, manifest: &'a Manifest, target: RecoveryTarget) -> Result<Self> {
-        let mut planner = Self::new(manifest, target);
-        planner.read_objects(store).await?;
-        let RecoveryTarget::Time(time) = target else { return Ok(planner) };
-        let mut nodes = std::mem::take(&mut planner.node_headers);
-        read_later_headers(store, &mut nodes, &planner.series, planner.progress.get_history(), time).await?;
-        // The clocks of the remaining nodes decide alone only if those nodes have kept the archive complete.
-        for counts_stopped_nodes in [false, true] {
-            let corrections = ClockCorrections::compute(&nodes, time, counts_stopped_nodes);
-            if corrections != planner.corrections {
-                let target_clock = Some(corrections.min_cut.max(manifest.cut));
-                planner = Self { corrections, target_clock, ..Self::new(manifest, target) };
-                planner.read_objects(store).await?;
-            }
-            if planner.find_complete_target().is_some() || planner.find_defect().is_some() {
-                break;
-            }
-        }
-        for (id, header) in nodes.values_mut().flat_map(|node| &mut node.headers) {
-            planner.corrections.correct_header(*id, header);
-        }
-        for &node in nodes.keys().filter(|node| planner.times.find_last_time(**node) <= Some(time)) {
-            planner.former_leaders.add_reports(&planner.progress, node, false);
-        }
-        planner.former_leaders.limit_clocks(&nodes, time);
-        Ok(planner)
     }
 
     /// Returns the cut once the archive is complete up to the target.
     fn find_complete_target(&self) -> Option<Timestamp> {
         let has_time = !matches!(self.target, RecoveryTarget::Time(time) if time > self.complete.time);
-        self.target_clock
-            .max(self.former_leaders.find_max_clock())
-            .filter(|&clock| has_time && clock <= self.complete.clock)
+        self.target_clock.filter(|&clock| has_time && clock <= self.complete.clock)
     }
 
     /// Merges the objects of all nodes in order of their clocks, until the archive is complete up to the target.
@@ -224,7 +253,6 @@ impl<'a> Planner<'a> {
                 }
                 let series = Series { first: first.get_full_predecessor(), ..series };
                 ids_by_node.entry(first.node).or_default().extend(series.iter_ids());
-                self.series.push(series);
             } else if let Some(Ok(Index { header, .. })) = read_index(store, series.last).await?
                 && header.time.0 / 1_000_000 < self.manifest.start_time_ms
             {
@@ -256,8 +284,7 @@ impl<'a> Planner<'a> {
                 }
                 self.defects.extend(defect.map(|defect| (node, (defect, last_clock))));
             }
-            let Some(((clock, id), (mut index, defect))) = heads.pop_first() else { break };
-            self.corrections.correct_header(id, &mut index.header);
+            let Some(((clock, id), (index, defect))) = heads.pop_first() else { break };
             last_clock = clock;
             if let Some(defect) = defect {
                 self.update_complete_point();
@@ -268,15 +295,14 @@ impl<'a> Planner<'a> {
                 damage.get_or_insert((id, error, self.complete));
                 self.objects.pop();
             }
-            // Each plan reads as far as the backup's time needs.
-            if damage.is_some() && self.complete.clock > self.manifest.cut {
+            if damage.is_some() {
                 break;
             }
             let evaluation_interval = self.progress.timelines.len() / TIMELINES_PER_OBJECT + 1;
             if remaining_count < FINAL_OBJECT_COUNT || remaining_count.is_multiple_of(evaluation_interval) {
                 self.update_complete_point();
             }
-            if self.find_complete_target().is_some() && self.complete.clock > self.manifest.cut {
+            if self.find_complete_target().is_some() {
                 break;
             }
             advancing_nodes.push(id.node);
@@ -295,12 +321,6 @@ impl<'a> Planner<'a> {
     /// The inner error is damage, and the outer one can be transient.
     async fn add_object(&mut self, store: &dyn ObjectStore, id: ObjectId, index: &Index) -> Result<Result<()>> {
         let (header, had_current_reports) = (index.header, self.progress.has_current_reports(id.node));
-        let previous_time = self.times.find_last_time(id.node);
-        let is_passing_time =
-            matches!(self.target, RecoveryTarget::Time(time) if previous_time <= Some(time) && time < header.time);
-        if is_passing_time {
-            self.former_leaders.add_reports(&self.progress, id.node, false);
-        }
         if !self.progress.add_reports(id.node, index) {
             if !self.earlier_histories.contains(&header.history) {
                 let defect = "it continues after an accepted rollback, which needs a later backup";
@@ -313,14 +333,9 @@ impl<'a> Planner<'a> {
         } else if let Some((_, clock)) = self.defects.get_mut(&id.node) {
             *clock = header.clock;
         }
-        if is_passing_time {
-            self.former_leaders.add_reports(&self.progress, id.node, true);
-        }
-        if matches!(self.target, RecoveryTarget::Time(_)) {
-            self.node_headers.entry(id.node).or_default().add_header(id, header);
-        }
-        let interval = self.times.add_header(id.node, header);
-        self.archive_time = interval.start.time;
+        self.authors.iter_mut().for_each(|authors| authors.add_reports(id.node, index));
+        self.times.headers.push(header);
+        self.archive_time = self.upload_times.insert(id.node, header.time).unwrap_or(header.time);
         let get_base_index = |block: &BlockRecord| self.manifest.get_position(block.timeline).entry_index;
         // The replay compares the digest of a run that ends where the backup does.
         let reaches_backup =
@@ -328,15 +343,7 @@ impl<'a> Planner<'a> {
         let mut blocks = Vec::from_iter(index.locate_blocks().filter(|(block, _)| reaches_backup(block)));
         self.objects.extend((!blocks.is_empty()).then_some((id, self.complete)));
         blocks.retain(|(block, _)| block.span.last_entry_index > get_base_index(block));
-        if let RecoveryTarget::Time(time) = self.target
-            && header.time <= time
-            && blocks.iter().any(|(block, _)| self.find_uncovered_time(block.timeline).is_some())
-        {
-            self.target_clock = self.target_clock.max(Some(header.clock));
-        }
-        blocks.retain(|(block, _)| {
-            block.timeline == TimelineId::DIRECTORY || self.find_split_time(block, interval).is_some()
-        });
+        blocks.retain(|(block, _)| block.timeline == TimelineId::DIRECTORY || self.needs_run(&header, block));
         let ranges = Vec::from_iter(blocks.iter().map(|(_, range)| range.clone()));
         let encoded_runs = read_blocks(store, id, &ranges).await?;
         let (mut runs, mut damaged_offsets) = (Vec::new(), BTreeSet::new());
@@ -353,32 +360,45 @@ impl<'a> Planner<'a> {
                 }
             }
         }
+        for (block, run) in &runs {
+            if self.needs_run(&header, block) {
+                self.search_run(block.timeline, run);
+            }
+        }
         for (block, range) in index.locate_blocks() {
             if index.is_current(block) && !damaged_offsets.contains(&range.start) {
                 self.progress.add_block(block);
             }
         }
-        Ok(runs.into_iter().try_for_each(|(block, run)| {
-            if let Some(time) = self.find_split_time(block, interval) {
-                let leader_term = self.progress.timelines[&block.timeline].find_leader_term(id.node);
-                let add_undated_entry = |term, entry| self.former_leaders.add_entry(block.timeline, term, entry);
-                let required_clock = interval.find_required_clock(&run, leader_term, time, add_undated_entry);
-                self.target_clock = self.target_clock.max(Some(required_clock));
-            }
-            if block.timeline == TimelineId::DIRECTORY { self.add_directory_run(&run) } else { Ok(()) }
-        }))
+        runs.retain(|(block, _)| block.timeline == TimelineId::DIRECTORY);
+        Ok(runs.iter().try_for_each(|(_, run)| self.add_directory_run(run)))
     }
 
-    /// Returns the target's time, unless the objects so far have all entries that `timeline` had committed by then.
-    fn find_uncovered_time(&self, timeline: TimelineId) -> Option<Timestamp> {
-        let RecoveryTarget::Time(time) = self.target else { return None };
-        let own_time = self.progress.timelines.get(&timeline).map(|timeline| timeline.complete.time);
-        (self.complete.time.max(own_time.unwrap_or_default()) < time).then_some(time)
+    /// Returns true if the target's cut can depend on the entries of `block`, whose object has `header`.
+    fn needs_run(&self, header: &CaptureHeader, block: &BlockRecord) -> bool {
+        if let Some(authors) = &self.authors {
+            return self
+                .progress
+                .timelines
+                .get(&block.timeline)
+                .is_none_or(|progress| authors.needs_run(header, progress));
+        }
+        // The time of a turn never exceeds its clock.
+        let clock = self.target.get_transaction().map(|transaction| transaction.clock);
+        clock.is_some_and(|clock| block.span.earliest <= clock && clock <= header.clock)
     }
 
-    /// Returns the target's time if only the entries of `block` tell which of them precede it.
-    fn find_split_time(&self, block: &BlockRecord, interval: Interval) -> Option<Timestamp> {
-        self.find_uncovered_time(block.timeline).filter(|&time| time < interval.end.time)
+    fn search_run(&mut self, timeline: TimelineId, run: &HistoryRun) {
+        if let Some(authors) = &mut self.authors {
+            let base_index = self.manifest.get_position(timeline).entry_index;
+            authors.add_run(timeline, run, self.progress.timelines.entry(timeline).or_default(), base_index);
+        } else if let Some(transaction) = self.target.get_transaction()
+            && let Some(entry_clock) = transaction.find_entry_clock(timeline, run)
+        {
+            let is_included = matches!(self.target, RecoveryTarget::ThroughTransaction(_));
+            let cut = if is_included { entry_clock } else { get_predecessor(transaction.clock) };
+            self.target_clock = Some(self.target_clock.map_or(cut, |known_cut| known_cut.min(cut)));
+        }
     }
 
     fn add_directory_run(&mut self, run: &HistoryRun) -> Result<()> {
@@ -442,9 +462,6 @@ impl<'a> Planner<'a> {
         if let Some((point, timeline)) = points.reduce(|left, right| (left.0.intersect(right.0), left.min(right).1)) {
             (self.complete, self.limiting_timeline) = (self.complete.unite(point), timeline);
         }
-        if self.complete.clock > self.manifest.cut {
-            self.times.freeze_backup_time();
-        }
     }
 
     /// Returns the first of `damaged_blocks` of which the archive has no copy.
@@ -469,43 +486,25 @@ impl<'a> Planner<'a> {
             .or(has_gap.then(|| format!("it has a gap in timeline={timeline}")))
     }
 
-    /// Also returns the time of the cut.
-    fn choose_cut(&self) -> Result<(Timestamp, Timestamp)> {
-        let (backup_time, last_time) = (self.times.get_backup_time(), self.times.find_restorable_time(self.complete));
-        if let Some(times) = &self.corrections.ambiguous_times {
-            bail!(
-                "that time names two moments, because the clocks were set back; use --until {} or earlier, or --until {} or later",
-                format_time(get_predecessor(times.start)),
-                format_time(Timestamp(times.end.0.next_multiple_of(1_000_000)))
-            );
-        }
+    fn choose_cut(&self) -> Result<Timestamp> {
         let cause = match (self.target, self.find_complete_target(), self.find_defect()) {
-            // Times are printed in whole milliseconds.
-            (RecoveryTarget::Time(time), ..) if time.0 / 1_000_000 < backup_time.0 / 1_000_000 => {
-                bail!("the backup is from {}; use an earlier backup", format_time(backup_time))
-            }
-            (RecoveryTarget::Time(time), ..) if time <= backup_time => return Ok((self.manifest.cut, time)),
-            (RecoveryTarget::Time(time), Some(clock), _) => return Ok((clock, time)),
-            (RecoveryTarget::Time(time), ..) if time <= last_time => return Ok((self.complete.clock, time)),
-            (_, Some(clock), _) => {
-                let time = self.times.find_restorable_time(Point { clock, ..self.complete });
-                return Ok((clock.max(self.manifest.cut), time));
-            }
-            (RecoveryTarget::Latest, _, None) => return Ok((self.complete.clock, last_time)),
+            (_, Some(clock), _) => return Ok(clock.max(self.manifest.cut)),
+            (RecoveryTarget::Latest, _, None) => return Ok(self.complete.clock),
             (_, _, Some(defect)) => defect,
             (RecoveryTarget::BeforeDeploy(deploy), ..) if self.target_clock.is_none() => {
                 format!("it does not have deploy={deploy}")
             }
+            (RecoveryTarget::ThroughTransaction(transaction) | RecoveryTarget::BeforeTransaction(transaction), ..)
+                if self.target_clock.is_none() =>
+            {
+                format!("it does not have transaction={transaction}")
+            }
             _ => format!("its uploads of timeline={} end", self.limiting_timeline),
         };
         // The replay refuses a cut above the point before a damaged object.
-        let last_time =
-            self.find_unreplaced_block().map_or(last_time, |&(.., point)| self.times.find_restorable_time(point));
+        let point = self.find_unreplaced_block().map_or(self.complete, |&(.., point)| point);
         // Only a replay decodes the blocks of vats.
-        bail!(
-            "{cause}; if no earlier object is damaged, the last restorable time is --until {}",
-            format_time(last_time)
-        )
+        bail!("{cause}; if no earlier object is damaged, {}", self.times.describe_restorable_cut(point.clock))
     }
 
     fn build_manifest(&self, cut: Timestamp, time: Timestamp) -> Manifest {

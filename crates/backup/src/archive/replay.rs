@@ -10,20 +10,15 @@ use vatline_model::{Key, RowUpdate, TimelineId, Timestamp, admin::replication::C
 use vatline_replication::{HistoryRun, fold_entries};
 
 use super::{
-    Recovery, RecoveryTarget,
+    Recovery,
     format::{BlockRecord, Index, ObjectId, split_run},
     progress::{Point, get_predecessor},
-    recovery::format_time,
 };
 use crate::location::read_object;
 
 /// The objects that are folded together. A row that changes several times within them is written once.
 const BATCH_BYTES: usize = 256 << 20;
 const MAX_CONCURRENT_OBJECTS: usize = 16;
-/// The resolution of a printed time.
-const NANOS_PER_MILLISECOND: u64 = 1_000_000;
-/// The first step of the search for an earlier restorable time. Each further step is twice as long.
-const FIRST_STEP_NANOS: u64 = 16 * NANOS_PER_MILLISECOND;
 
 struct PendingBlock {
     record: BlockRecord,
@@ -131,36 +126,24 @@ impl Recovery {
         self.objects.len()
     }
 
-    /// Names a time whose plan cuts within `point`. Beside a clock jump, a plan can cut above the point of its time.
-    async fn describe_restorable_time(&self, point: Point) -> String {
-        let (mut time, mut step_nanos) = (self.times.find_restorable_time(point), FIRST_STEP_NANOS);
-        let backup_time = self.times.get_backup_time();
-        while time > backup_time {
-            let target = RecoveryTarget::Time(Timestamp(time.0 - time.0 % NANOS_PER_MILLISECOND));
-            let plan = Self::plan(&self.location, &self.backup_manifest, target).await;
-            if plan.is_ok_and(|plan| plan.manifest.cut <= point.clock.max(self.backup_manifest.cut)) {
-                break;
-            }
-            time = backup_time.max(Timestamp(time.0.saturating_sub(step_nanos)));
-            step_nanos = step_nanos.saturating_mul(2);
-        }
-        format!("the last restorable time is --until {}", format_time(time))
+    fn describe_restorable_cut(&self, point: Point) -> String {
+        self.times.describe_restorable_cut(point.clock)
     }
 
-    async fn explain_damage(&self, ((object, point), error): Damage) -> anyhow::Error {
-        error.context(format!("cannot use {}, so {}", object.to_path(), self.describe_restorable_time(point).await))
+    fn explain_damage(&self, ((object, point), error): Damage) -> anyhow::Error {
+        error.context(format!("cannot use {}, so {}", object.to_path(), self.describe_restorable_cut(point)))
     }
 
     /// Fails with the earliest of `damages`, if there is one.
-    async fn report_damage(&self, damages: Vec<Damage>) -> Result<()> {
+    fn report_damage(&self, damages: Vec<Damage>) -> Result<()> {
         match damages.into_iter().min_by_key(|((_, point), _)| *point) {
-            Some(damage) => Err(self.explain_damage(damage).await),
+            Some(damage) => Err(self.explain_damage(damage)),
             None => Ok(()),
         }
     }
 
     /// Fails unless each timeline has ended above the cut or at its proof.
-    async fn verify_ends(&self, replays: &mut [TimelineReplay]) -> Result<()> {
+    fn verify_ends(&self, replays: &mut [TimelineReplay]) -> Result<()> {
         let mut damages = Vec::new();
         for replay in &mut *replays {
             let unreplaced = replay.take_unreplaced_blocks();
@@ -169,13 +152,12 @@ impl Recovery {
             replay.has_reached_cut |= !unreplaced.is_empty() && unreplaced.iter().all(is_above_cut);
             damages.extend(unreplaced.into_iter().filter(|damage| !is_above_cut(damage)));
         }
-        self.report_damage(damages).await?;
+        self.report_damage(damages)?;
         let refutations = replays.iter().filter_map(|replay| Some((replay.unproven_clock?, replay.timeline)));
         if let Some((clock, timeline)) = refutations.min() {
-            let restorable_time =
-                self.describe_restorable_time(Point { clock: get_predecessor(clock), ..Point::MAX }).await;
+            let restorable_cut = self.describe_restorable_cut(Point { clock: get_predecessor(clock), ..Point::MAX });
             bail!(
-                "the archive has entries of timeline={timeline} that the reports of its nodes deny; {restorable_time}"
+                "the archive has entries of timeline={timeline} that the reports of its nodes deny; {restorable_cut}"
             );
         }
         for TimelineReplay { timeline, position, has_reached_cut, proven_index, .. } in &*replays {
@@ -183,7 +165,7 @@ impl Recovery {
                 *has_reached_cut || position.entry_index >= *proven_index,
                 "the archive has a gap in timeline={timeline} after entry_index={}; {}",
                 position.entry_index,
-                self.describe_restorable_time(Point::default()).await
+                self.describe_restorable_cut(Point::default())
             );
         }
         Ok(())
@@ -212,7 +194,7 @@ impl Recovery {
                 .with_context(|| format!("cannot read {}", self.location))?;
             match Index::decode(&bytes) {
                 Ok(index) => Ok((object, index, bytes)),
-                Err(error) => Err(self.explain_damage((object, error)).await),
+                Err(error) => Err(self.explain_damage((object, error))),
             }
         };
         let mut downloads = stream::iter(&self.objects).map(&download).buffered(MAX_CONCURRENT_OBJECTS);
@@ -236,13 +218,13 @@ impl Recovery {
                         Ok(updates) => rayon::iter::Either::Left((replay.timeline, updates)),
                         Err(damage) => rayon::iter::Either::Right(damage),
                     });
-                self.report_damage(damages).await?;
+                self.report_damage(damages)?;
                 write_updates(updates)?;
                 byte_count = 0;
             }
             report_progress();
         }
-        self.verify_ends(&mut replays).await?;
+        self.verify_ends(&mut replays)?;
         Ok(replays.into_iter().map(|replay| replay.position).collect())
     }
 }

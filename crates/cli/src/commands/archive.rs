@@ -3,11 +3,11 @@
 use anyhow::{Context, bail, ensure};
 use vatline_backup::{
     Backup, Location,
-    archive::{generate_archive_id, prune_archive},
+    archive::{generate_archive_id, list_cuts, prune_archive},
 };
 use vatline_client::Client;
 use vatline_model::{
-    NodeId,
+    NodeId, Timestamp,
     admin::{
         AdminRequest,
         record::{ArchiveIdState, ArchiveIdStep, RecordRequest},
@@ -16,7 +16,7 @@ use vatline_model::{
 
 use crate::{
     options::{ClusterOptions, explain_error, list_node_ids},
-    output::{format_list, print_json, print_line},
+    output::{format_list, format_wall_time, print_json, print_line},
 };
 
 #[derive(clap::Subcommand)]
@@ -28,6 +28,21 @@ pub enum Command {
         is_replacement: bool,
         #[command(flatten)]
         cluster: ClusterOptions,
+    },
+    /// List the cuts around a time for `restore --at`, each with the wall time that a node has shown at it.
+    Cuts {
+        /// The `archive.location` of the nodes.
+        #[arg(value_name = "LOCATION")]
+        archive: Location,
+        /// The backup that the recovery continues.
+        #[arg(long = "after", value_name = "BACKUP")]
+        backup: Location,
+        /// A time such as 2027-01-31T12:00:00Z or 90m (ago).
+        #[arg(long = "around", value_name = "TIME", value_parser = super::record::parse_time)]
+        time: Timestamp,
+        /// Print JSON.
+        #[arg(long = "json")]
+        is_json: bool,
     },
     /// Delete for good what precedes a backup. Earlier turns and earlier points in time are then lost.
     Prune {
@@ -43,12 +58,30 @@ pub enum Command {
 pub async fn run(command: Command) -> anyhow::Result<()> {
     match command {
         Command::Init { is_replacement, cluster } => initialize_archive(is_replacement, cluster).await,
+        Command::Cuts { archive, backup, time, is_json } => print_cuts(&archive, &backup, time, is_json).await,
         Command::Prune { archive, backup } => {
             let backup = Backup::open(&backup).await?;
             backup.verify(None, &|| {}).await.context("nothing was deleted")?;
             print_line(format!("Deleted {} object(s).", prune_archive(&archive, backup.manifest()).await?))
         }
     }
+}
+
+async fn print_cuts(archive: &Location, backup: &Location, time: Timestamp, is_json: bool) -> anyhow::Result<()> {
+    let cuts = list_cuts(archive, Backup::open(backup).await?.manifest(), time).await?;
+    let format_time = |time: Timestamp| format_wall_time(time.0 / 1_000_000);
+    ensure!(
+        !cuts.is_empty(),
+        "{archive} has no upload between the backup and time={}; use an earlier backup",
+        format_time(time)
+    );
+    if !is_json {
+        return cuts.iter().try_for_each(print_line);
+    }
+    let documents = cuts.iter().map(|dated| {
+        serde_json::json!({"cut": dated.cut.0.to_string(), "time": format_time(dated.time), "node": dated.node, "source": dated.source})
+    });
+    print_json(&Vec::from_iter(documents))
 }
 
 async fn initialize_archive(is_replacement: bool, cluster: ClusterOptions) -> anyhow::Result<()> {

@@ -13,9 +13,9 @@ use std::{
 use anyhow::{Context, bail, ensure};
 use vatline_backup::{
     Backup, CLUSTER_KEY_FILE, Location, RestoredNode,
-    archive::{Recovery, RecoveryTarget},
+    archive::{RecordedTransaction, Recovery, RecoveryTarget},
 };
-use vatline_model::{DeployNumber, admin::directory::CLOSED_CLUSTER_MESSAGE};
+use vatline_model::{DeployNumber, Timestamp, admin::directory::CLOSED_CLUSTER_MESSAGE};
 use vatline_script::layout::{HEADER_COLUMN, Header};
 use vatline_server::{ClusterDirectory, config::Config, read_key_ring, read_text_file};
 use vatline_value::KeyRing;
@@ -42,7 +42,16 @@ pub struct Arguments {
     /// Continue the backup from this archive, which is the `archive.location` of the old nodes.
     #[arg(long, value_name = "LOCATION", requires = "target")]
     archive: Option<Location>,
-    /// The time to recover to, such as 2027-01-31T12:00:00Z or 90m (ago), or `latest`.
+    /// Recover to this cut, which `vatline archive cuts`, an error or an earlier recovery has printed.
+    #[arg(long = "at", value_name = "CUT", group = "target", requires = "archive")]
+    cut: Option<u64>,
+    /// Recover to the first cut that has this `transaction` of `vatline record --json`.
+    #[arg(long = "through", value_name = "TRANSACTION", group = "target", requires = "archive")]
+    through_transaction: Option<RecordedTransaction>,
+    /// Recover to just before this `transaction` of `vatline record --json`.
+    #[arg(long = "before", value_name = "TRANSACTION", group = "target", requires = "archive")]
+    before_transaction: Option<RecordedTransaction>,
+    /// Recover to `latest`, or to a time such as 2027-01-31T12:00:00Z or 90m (ago) if the archive's clocks agree on its cut.
     #[arg(long, value_name = "TIME", value_parser = parse_target, group = "target", requires = "archive")]
     until: Option<RecoveryTarget>,
     /// Recover to just before this deploy.
@@ -84,7 +93,11 @@ fn parse_target(text: &str) -> anyhow::Result<RecoveryTarget> {
 }
 
 async fn plan_recovery(arguments: &Arguments, backup: &Backup) -> anyhow::Result<Option<Recovery>> {
-    let target = arguments.until.or(arguments.before_deploy.map(DeployNumber).map(RecoveryTarget::BeforeDeploy));
+    let target = (arguments.until)
+        .or(arguments.cut.map(Timestamp).map(RecoveryTarget::Cut))
+        .or(arguments.through_transaction.map(RecoveryTarget::ThroughTransaction))
+        .or(arguments.before_transaction.map(RecoveryTarget::BeforeTransaction))
+        .or(arguments.before_deploy.map(DeployNumber).map(RecoveryTarget::BeforeDeploy));
     let Some((archive, target)) = arguments.archive.as_ref().zip(target) else { return Ok(None) };
     let recovery = Recovery::plan(archive, backup.manifest(), target).await?;
     let lag = Duration::from_nanos(recovery.archive_time.0.saturating_sub(recovery.time.0));
@@ -148,11 +161,15 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     if let Some(Recovery { manifest, .. }) = recovery {
         let (time, timeline_count) = (format_wall_time(manifest.start_time_ms), manifest.timelines.len());
         let version = manifest.code.as_ref().map_or(0, |code| code.number.0);
+        // A cut exceeds the integers that JavaScript represents exactly.
+        let cut = manifest.cut.0.to_string();
         return if cluster.is_json {
-            print_json(&serde_json::json!({"time": time, "timeline_count": timeline_count, "version": version}))
+            print_json(
+                &serde_json::json!({"cut": cut, "time": time, "timeline_count": timeline_count, "version": version}),
+            )
         } else {
             print_line(format!(
-                "{location} and the archive: {timeline_count} timelines and deploy {version}, as of {time}"
+                "{location} and the archive: {timeline_count} timelines and deploy {version}, at cut {cut}, as of about {time}"
             ))
         };
     }

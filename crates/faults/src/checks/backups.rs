@@ -42,7 +42,9 @@ fn check_backup(live: &Evidence, backup: &Backup) -> Vec<String> {
         account.log.iter().map(|entry| entry.transaction).filter(|&transaction| transaction > 0).collect()
     };
     let restored_calls = history.operations.iter().filter(|operation| restored.is_applied(operation.number));
-    let (earliest, latest) = if backup.is_recovery {
+    let (earliest, latest) = if backup.is_time_refused {
+        (backup.start, Time::MAX)
+    } else if backup.is_recovery {
         (backup.start, compute_latest_start(backup.start, restored_calls))
     } else {
         (restored_calls.map(Operation::get_start).fold(backup.start, Ord::max), Time::MAX)

@@ -75,6 +75,9 @@ pub struct Backup {
     /// It is a point-in-time recovery from the archive.
     #[serde(default)]
     pub is_recovery: bool,
+    /// The archive's clocks did not agree on a cut for `start`, so the recovery is to the cut that has at least its calls.
+    #[serde(default)]
+    pub is_time_refused: bool,
     pub accounts: Vec<Account>,
     pub dead_letters: Vec<Transaction>,
     /// For some operations, whether the restored cluster reports them as committed.

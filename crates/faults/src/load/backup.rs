@@ -32,6 +32,11 @@ pub(super) struct BackupFiles {
     is_recovery: bool,
 }
 
+/// Returns the cut that the refusal of a time names as having every call that may have been acknowledged by then.
+fn find_complete_cut(message: &str) -> Option<u64> {
+    message.split_once("  has every call")?.0.rsplit_once("--at ")?.1.parse().ok()
+}
+
 impl Load {
     pub async fn take_backup(&self) -> anyhow::Result<()> {
         let (start, directory) = (get_time(), tempfile::tempdir()?);
@@ -81,7 +86,18 @@ impl Load {
                 humantime::format_rfc3339(UNIX_EPOCH + Duration::from_micros(files.start))
             ));
         }
-        operator.run_command(&Vec::from_iter(arguments.iter().map(String::as_str))).await?;
+        let restore = async |arguments: &[String]| {
+            operator.run_command(&Vec::from_iter(arguments.iter().map(String::as_str))).await
+        };
+        let result = restore(&arguments).await;
+        let complete_cut = result.as_ref().err().and_then(|error| find_complete_cut(&format!("{error:#}")));
+        if let Some(cut) = complete_cut {
+            arguments.pop();
+            arguments.push(format!("--at={cut}"));
+            restore(&arguments).await?;
+        } else {
+            result?;
+        }
         let _node = operator.spawn_node(1, false)?;
 
         let (client, deadline) = (create_client(&operator)?, Instant::now() + LIVENESS_TIMEOUT);
@@ -108,6 +124,13 @@ impl Load {
         self.verify_effects(&client)
             .await
             .context("the restored cluster has wrong tasks, timers, jobs or index entries")?;
-        Ok(Backup { start: files.start, is_recovery: files.is_recovery, accounts, dead_letters, outcomes })
+        Ok(Backup {
+            start: files.start,
+            is_recovery: files.is_recovery,
+            is_time_refused: complete_cut.is_some(),
+            accounts,
+            dead_letters,
+            outcomes,
+        })
     }
 }

@@ -12,15 +12,12 @@ use crate::{
     format::Origin,
 };
 
-mod clock_steps;
 mod histories;
-mod outages;
+mod times;
 
 const ORIGIN_MS: u64 = 1_800_000_000_000;
 const HOUR_MS: u64 = 3_600_000;
 const INTERVAL_MS: u64 = 1000;
-/// The directory has no entry. Node 3 leads nothing.
-const LEADERS: [u32; 3] = [1, 1, 2];
 
 fn convert_ms(time_ms: u64) -> Timestamp {
     Timestamp((ORIGIN_MS + time_ms) * 1_000_000)
@@ -46,6 +43,15 @@ struct Vat {
     entries: Vec<TestEntry>,
 }
 
+/// An acknowledged call, with the times that the wall clocks have shown.
+#[derive(Debug, PartialEq)]
+struct Call {
+    start_time: Timestamp,
+    end_time: Timestamp,
+    /// Of the entry that commits it.
+    clock: Timestamp,
+}
+
 struct Model {
     directory: TempDir,
     time_ms: u64,
@@ -53,8 +59,8 @@ struct Model {
     offset_ms: u64,
     /// By how much the wall clocks of all nodes are ahead.
     clock_error_ms: i64,
-    /// Those of cluster version 1 have none.
-    has_entry_times: bool,
+    /// Of each timeline. The first is the directory.
+    leaders: [u32; 3],
     /// That of all timelines.
     term: u64,
     history: HistoryId,
@@ -65,6 +71,11 @@ struct Model {
     paths: Vec<PathBuf>,
     /// The time of the commit of each transfer.
     transfer_times_ms: Vec<u64>,
+    calls: Vec<Call>,
+    /// The timestamp of each turn of a vat.
+    turn_clocks: Vec<Timestamp>,
+    /// The clock of the entry of each of those.
+    entry_clocks: Vec<Timestamp>,
     manifest: Option<Manifest>,
 }
 
@@ -75,7 +86,7 @@ impl Model {
             time_ms: 0,
             offset_ms: 0,
             clock_error_ms: 0,
-            has_entry_times: false,
+            leaders: [1, 1, 2],
             term: 1,
             history: HistoryId::default(),
             vats: Default::default(),
@@ -83,6 +94,9 @@ impl Model {
             series_count: 0,
             paths: Vec::new(),
             transfer_times_ms: Vec::new(),
+            calls: Vec::new(),
+            turn_clocks: Vec::new(),
+            entry_clocks: Vec::new(),
             manifest: None,
         };
         (1..=3).for_each(|node| model.start_node(node));
@@ -107,12 +121,6 @@ impl Model {
 
     fn get_wall_time_ms(&self) -> u64 {
         (ORIGIN_MS + self.time_ms).strict_add_signed(self.clock_error_ms)
-    }
-
-    fn run_with_clock_error(&mut self, duration_ms: u64, error_ms: i64) {
-        (self.clock_error_ms, self.offset_ms) = (error_ms, self.offset_ms.max(error_ms.max(0) as u64));
-        self.run_for(duration_ms);
-        self.clock_error_ms = 0;
     }
 
     fn build_run(&self, timeline: usize) -> HistoryRun {
@@ -151,18 +159,27 @@ impl Model {
             object: ObjectId([0; 12]),
             method: Key::from(&b"transfer"[..]),
             error: None,
-            details: encode_turn_time(self.get_wall_time_ms() - delay_ms)[..].into(),
+            // The origin has no tag and no call.
+            details: [&encode_turn_time(self.get_wall_time_ms() - delay_ms)[..], &[0, 0]].concat()[..].into(),
         }
     }
 
     fn log_turn(&mut self, turn: TurnRecord) {
-        let time = self.has_entry_times.then(|| Timestamp(self.get_wall_time_ms() * 1_000_000));
-        let entry = TestEntry { term: self.term, clock: self.get_clock(), time, turn: Some(turn), write: None };
+        self.turn_clocks.push(turn.timestamp);
+        self.entry_clocks.push(self.get_clock());
+        let entry = TestEntry { term: self.term, clock: self.get_clock(), time: None, turn: Some(turn), write: None };
         self.vats[1..].iter_mut().for_each(|vat| vat.entries.push(entry.clone()));
+    }
+
+    fn register_call(&mut self, delay_ms: u64) {
+        let [start_time, end_time] =
+            [delay_ms, 0].map(|age_ms| Timestamp((self.get_wall_time_ms() - age_ms) * 1_000_000));
+        self.calls.push(Call { start_time, end_time, clock: self.get_clock() });
     }
 
     fn commit_transfer(&mut self, delay_ms: u64) {
         self.log_turn(self.build_turn(delay_ms));
+        self.register_call(delay_ms);
         self.transfer_times_ms.push(self.time_ms);
     }
 
@@ -177,7 +194,7 @@ impl Model {
             is_full: id.sequence == 0,
         };
         let (mut index, mut blocks) = (Index { header, ..Index::default() }, Vec::new());
-        for (timeline, leader) in LEADERS.into_iter().enumerate() {
+        for (timeline, leader) in self.leaders.into_iter().enumerate() {
             let (id, run, end) = (TimelineId(timeline as u32), self.build_run(timeline), self.get_position(timeline));
             let role = match leader == node {
                 true => ReplicaRole::Leader { entry_index: end.entry_index, pending_clock: None },
@@ -220,54 +237,52 @@ impl Model {
         self.transfer_times_ms.iter().filter(|&&time_ms| convert_ms(time_ms) <= time).count() as u64
     }
 
-    /// Returns the printed time and the number of transfers, which are whole and include those up to that time.
+    /// Returns the printed time and the number of transfers, which are whole and are those up to the cut.
     fn recover(&self, target: RecoveryTarget) -> Result<(Timestamp, u64), String> {
         let recover = async {
             let location = Location::Directory(self.directory.path().into());
             let recovery = Recovery::plan(&location, self.manifest.as_ref().unwrap(), target).await?;
-            anyhow::Ok((recovery.time, recovery.replay(&|| {}, |_| Ok(())).await?))
+            anyhow::Ok((recovery.time, recovery.manifest.cut, recovery.replay(&|| {}, |_| Ok(())).await?))
         };
-        let (time, positions) = block_on(recover).map_err(|error| format!("{error:#}"))?;
-        assert_eq!(positions[1].turn_count, positions[2].turn_count, "a transfer is partial for {target:?}");
-        let expected = self.count_transfers(if let RecoveryTarget::Time(time) = target { time } else { time });
-        assert!(
-            positions[1].turn_count >= expected,
-            "{target:?} has {} transfers of {expected}",
-            positions[1].turn_count
-        );
-        Ok((time, positions[1].turn_count))
+        let (time, cut, positions) = block_on(recover).map_err(|error| format!("{error:#}"))?;
+        let turn_count = positions[1].turn_count;
+        assert_eq!(turn_count, positions[2].turn_count, "a transfer is partial for {target:?}");
+        let expected = self.entry_clocks.iter().filter(|&&clock| clock <= cut).count() as u64;
+        assert_eq!(turn_count, expected, "{target:?}");
+        assert!(!matches!(target, RecoveryTarget::Time(time) if turn_count < self.count_transfers(time)), "{target:?}");
+        Ok((time, turn_count))
     }
 
-    /// Recovers to the time that `error` names, and returns it.
-    fn recover_to_named_time(&self, error: &str) -> Timestamp {
-        let (_, text) = error.split_once("the last restorable time is --until ").expect(error);
-        let time = convert_to_timestamp(humantime::parse_rfc3339(text.split_inclusive('Z').next().unwrap()).unwrap());
-        match self.recover(RecoveryTarget::Time(time)) {
-            Ok(_) => time,
+    /// Recovers to the cut that `error` names, and returns it.
+    fn recover_to_named_cut(&self, error: &str) -> Timestamp {
+        let cut = parse_cut(error.split_once("the last restorable cut is").expect(error).1);
+        match self.recover(RecoveryTarget::Cut(cut)) {
+            Ok(_) => cut,
             // Only a replay reads every block, so a plan for a time after the archive's end does not know their damage.
             Err(second_error) if error.contains("its uploads of") && second_error.contains("cannot use") => {
-                self.recover_to_named_time(&second_error)
+                self.recover_to_named_cut(&second_error)
             }
             Err(second_error) => panic!("{error}, then {second_error}"),
         }
     }
 
-    /// Returns the time that the error of `--until latest` names.
+    /// Returns the cut that the error of `--until latest` names.
     fn expect_failure(&self, expected: &str) -> Timestamp {
         let error = self.recover(RecoveryTarget::Latest).unwrap_err();
         assert!(error.contains(expected), "{error}");
-        self.recover_to_named_time(&error)
+        self.recover_to_named_cut(&error)
     }
 }
 
-/// Returns each seed below `seed_count` with both values of [`Model::has_entry_times`].
-fn list_cases(seed_count: u64) -> impl Iterator<Item = (u64, bool)> {
-    (0..seed_count).flat_map(|seed| [(seed, false), (seed, true)])
+/// Returns the value of the first `--at` in `text`.
+fn parse_cut(text: &str) -> Timestamp {
+    let (_, digits) = text.split_once("--at ").expect(text);
+    Timestamp(digits.split(' ').next().unwrap().parse().expect(text))
 }
 
 /// The hybrid clock jumps, and node 3 restarts with an outdated hybrid clock or a wrong wall clock.
-fn run_with_clock_faults(rng: &mut Random, has_entry_times: bool) -> Model {
-    let mut model = Model { has_entry_times, ..Model::start() };
+fn run_with_clock_faults(rng: &mut Random) -> Model {
+    let mut model = Model::start();
     model.offset_ms = rng.draw(0..2) * HOUR_MS;
     model.run_for(2500);
     model.take_backup();
@@ -291,19 +306,16 @@ fn run_with_clock_faults(rng: &mut Random, has_entry_times: bool) -> Model {
 }
 
 #[test]
-fn an_intact_archive_has_the_transfers_of_every_time_despite_clock_jumps() {
-    for (seed, has_entry_times) in list_cases(20) {
-        println!("seed={seed}, has_entry_times={has_entry_times}");
+fn an_intact_archive_has_the_transfers_of_every_cut_despite_clock_jumps() {
+    for seed in 0..40 {
         let mut rng = Random::new(seed);
-        let model = run_with_clock_faults(&mut rng, has_entry_times);
+        let model = run_with_clock_faults(&mut rng);
         let (last_time, _) = model.recover(RecoveryTarget::Latest).unwrap();
         assert!(last_time >= convert_ms(model.time_ms - INTERVAL_MS - 1), "seed={seed}");
         for _ in 0..15 {
-            let time_ms = rng.draw(2500..model.time_ms - INTERVAL_MS);
-            let (time, transfer_count) = model.recover(RecoveryTarget::Time(convert_ms(time_ms))).unwrap();
-            // Only a jump lets a call that was in progress move the cut, and only up to its commit.
-            let max_count = model.count_transfers(convert_ms(time_ms + 2000));
-            assert!(time == convert_ms(time_ms) && transfer_count <= max_count, "seed={seed}, time_ms={time_ms}");
+            let turn_count = rng.draw(51..model.calls.len() as u64 - 20);
+            let target = RecoveryTarget::Cut(model.calls[turn_count as usize - 1].clock);
+            assert_eq!(model.recover(target).unwrap().1, turn_count, "seed={seed}");
         }
     }
 }
@@ -318,12 +330,12 @@ fn a_waiting_call_does_not_move_the_cut_of_steady_clocks() {
 }
 
 #[test]
-fn a_damaged_archive_is_whole_up_to_its_time_or_names_a_restorable_one() {
+fn a_damaged_archive_is_whole_up_to_its_cut_or_names_a_restorable_one() {
     let mut error_count = 0;
-    for (seed, has_entry_times) in list_cases(60) {
-        println!("seed={seed}, has_entry_times={has_entry_times}");
+    for seed in 0..120 {
+        println!("seed={seed}");
         let mut rng = Random::new(seed);
-        let model = run_with_clock_faults(&mut rng, has_entry_times);
+        let model = run_with_clock_faults(&mut rng);
         let path = &model.paths[rng.draw(0..model.paths.len() as u64) as usize];
         let mut bytes = fs::read(path).unwrap();
         let offset = rng.draw(0..bytes.len() as u64) as usize;
@@ -335,10 +347,12 @@ fn a_damaged_archive_is_whole_up_to_its_time_or_names_a_restorable_one() {
                 fs::write(path, bytes).unwrap();
             }
         }
-        let times = [(); 3].map(|()| RecoveryTarget::Time(convert_ms(rng.draw(2500..model.time_ms))));
-        for target in times.into_iter().chain([RecoveryTarget::Latest]) {
-            if let Err(error) = model.recover(target) {
-                model.recover_to_named_time(&error);
+        let cuts =
+            [(); 2].map(|()| RecoveryTarget::Cut(model.calls[rng.draw(50..model.calls.len() as u64) as usize].clock));
+        let time = RecoveryTarget::Time(convert_ms(rng.draw(2500..model.time_ms)));
+        for target in cuts.into_iter().chain([time, RecoveryTarget::Latest]) {
+            if let Some(error) = model.recover(target).err().filter(|error| !error.contains("do not agree")) {
+                model.recover_to_named_cut(&error);
                 error_count += 1;
             }
         }
@@ -385,26 +399,12 @@ fn a_plan_reads_the_second_copy_of_a_damaged_run_around_its_time() {
     for target in targets {
         let error = model.recover(target).unwrap_err();
         assert!(error.contains("cannot use log/2/1/0/4"), "{error}");
-        model.recover_to_named_time(&error);
+        model.recover_to_named_cut(&error);
     }
 }
 
 #[test]
-fn the_time_that_a_damaged_block_names_is_restorable_although_a_waiting_call_extends_its_cut() {
-    // The entries are of an earlier term, so the headers do not bound the clock of their leader.
-    let raise_term =
-        |index: &mut Index| index.reports.iter_mut().flat_map(|(_, report)| report).for_each(|report| report.term = 2);
-    let mut model = Model::start_with_backup();
-    model.run_with_reports(2010, |_, index| raise_term(index));
-    // Its last entry is that of a call that has waited since 2507 ms.
-    model.upload_object(2, raise_term);
-    model.run_with_reports(3000, |_, index| raise_term(index));
-    flip_last_bit(&model.directory.path().join(CLUSTER_ID).join("log/1/0/0/5"));
-    assert!(model.expect_failure("cannot use log/1/0/0/5") > convert_ms(3000));
-}
-
-#[test]
-fn the_time_that_a_damaged_block_of_the_directory_names_is_restorable() {
+fn the_cut_that_a_damaged_block_of_the_directory_names_is_restorable() {
     let mut model = Model::start_with_backup();
     model.run_for(1200);
     // The uploads of vat 2 lag, so the restorable point still rises after the damaged object.
@@ -424,13 +424,13 @@ fn the_time_that_a_damaged_block_of_the_directory_names_is_restorable() {
 
 #[test]
 #[should_panic(expected = "then cannot use log/2/1/0/3")]
-fn known_issue_the_time_that_a_plan_names_is_restorable_despite_an_earlier_damaged_block() {
+fn known_issue_the_cut_that_a_plan_names_is_restorable_despite_an_earlier_damaged_block() {
     let mut model = Model::start_with_backup();
     model.run_for(8000);
     let archive_path = model.directory.path().join(CLUSTER_ID);
     flip_last_bit(&archive_path.join("log/2/1/0/3"));
     fs::remove_file(archive_path.join("log/1/0/0/7")).unwrap();
-    model.expect_failure("log/1/0/0/7 is missing; if no earlier object is damaged, the last restorable time");
+    model.expect_failure("log/1/0/0/7 is missing; if no earlier object is damaged, the last restorable cut");
 }
 
 #[test]
@@ -517,8 +517,8 @@ fn a_recovery_fails_after_an_undetected_rollback_and_not_before_it() {
         let mut model = roll_back_cluster(3000, delay_ms);
         model.time_ms += 1;
         (1..=3).for_each(|node| model.upload_object(node, |_| {}));
-        let time = model.expect_failure("old data directories");
-        assert!((convert_ms(7499)..=convert_ms(7500)).contains(&time), "delay_ms={delay_ms}, time={time:?}");
+        let cut = model.expect_failure("old data directories");
+        assert!((convert_ms(7499)..=convert_ms(7500)).contains(&cut), "delay_ms={delay_ms}, cut={cut:?}");
     }
 }
 

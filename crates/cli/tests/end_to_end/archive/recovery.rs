@@ -35,7 +35,10 @@ impl Source {
             format!("--cluster-key={path}/cluster.key"),
         ];
         cluster.run(&["backup", &restore_arguments[0]]);
-        Self { cluster, account, restore_arguments }
+        let source = Self { cluster, account, restore_arguments };
+        // A time names a cut only after the first upload of each node.
+        source.wait_until_restorable();
+        source
     }
 
     fn deposit(&self, amount: &str) {
@@ -103,7 +106,7 @@ fn a_lost_cluster_is_recovered_to_a_time_to_a_deploy_and_to_its_end() {
         }
     }
     for (target, expected) in [
-        ("--until=2100-01-01", "the last restorable time is"),
+        ("--until=2100-01-01", "the last restorable cut is"),
         ("--until=2001-01-01", "use an earlier backup"),
         ("--before-deploy=1", "use an earlier backup"),
         ("--before-deploy=3", "does not have deploy=3"),
@@ -113,7 +116,7 @@ fn a_lost_cluster_is_recovered_to_a_time_to_a_deploy_and_to_its_end() {
 }
 
 #[test]
-fn a_gap_in_the_archive_names_the_last_restorable_time() {
+fn a_gap_in_the_archive_names_the_last_restorable_cut() {
     let source = Source::start(1);
     let archive_path = source.cluster.path.join("archive");
     source.deposit("2");
@@ -131,11 +134,56 @@ fn a_gap_in_the_archive_names_the_last_restorable_time() {
     lost_objects.iter().for_each(|path| fs::remove_file(path).unwrap());
     let output = source.cluster.try_run(&source.build_arguments(&["--until=latest", "--verify-only"]));
     let message = String::from_utf8(output.stderr).unwrap();
-    let (_, time) = message
-        .trim_end()
-        .split_once("is missing; if no earlier object is damaged, the last restorable time is --until ")
+    let (_, text) = message
+        .split_once("is missing; if no earlier object is damaged, the last restorable cut is --at ")
         .expect(&message);
-    assert_eq!(get_balance(&source.recover(&format!("--until={time}")), &source.account), "3");
+    let cut = text.split(' ').next().unwrap();
+    assert_eq!(get_balance(&source.recover(&format!("--at={cut}")), &source.account), "3");
+}
+
+#[test]
+fn a_time_in_an_outage_is_refused_and_a_cut_or_a_transaction_names_its_calls() {
+    let source = Source::start_with_interval(3, "2s");
+    let Source { cluster, account, restore_arguments } = &source;
+    let receiver = cluster.open_account(0);
+    source.deposit("2");
+    let steady_time = humantime::format_rfc3339(SystemTime::now()).to_string();
+    source.wait_until_restorable();
+    cluster.run(&["call", account, "transfer", &receiver, "1", "--id=transfer"]);
+    source.deposit("4");
+    (1..=3).for_each(|node| cluster.signal_node(node, Signal::KILL));
+    let until_outage = format!("--until={}", humantime::format_rfc3339(SystemTime::now()));
+    wait_until(|| cluster.try_run(&["cluster", "start"]).status.success());
+    source.deposit("8");
+    source.wait_until_restorable();
+    let find_transaction =
+        |id| cluster.run_json(&["record", account, "--id", id])[0]["transaction"].as_str().unwrap().to_owned();
+    let [transfer, deposit] = ["transfer", "4"].map(find_transaction);
+    cluster.run(&["cluster", "stop"]);
+
+    // The time names a cut only if an upload has fallen between the last call and the outage.
+    let output = cluster.try_run(&source.build_arguments(&[&until_outage, "--verify-only"]));
+    let message = String::from_utf8(output.stderr).unwrap();
+    let outage_target = match message.split_once("  has every call") {
+        Some((text, _)) => format!("--at={}", text.rsplit_once("--at ").unwrap().1),
+        None => until_outage,
+    };
+    let balance = get_balance(&source.recover(&outage_target), account);
+    assert!(balance == "6" || (balance == "14" && !output.status.success()), "balance={balance}: {message}");
+
+    let archive = restore_arguments[1].strip_prefix("--archive=").unwrap();
+    let cuts =
+        cluster.run_json(&["archive", "cuts", archive, "--after", &restore_arguments[0], "--around", &steady_time]);
+    let listed = cuts.as_array().unwrap().iter().rfind(|cut| cut["source"] == "between_uploads").unwrap();
+    for (target, balance) in [
+        (format!("--at={}", listed["cut"].as_str().unwrap()), "3"),
+        (format!("--before={transfer}"), "3"),
+        (format!("--before={deposit}"), "2"),
+        (format!("--through={deposit}"), "6"),
+    ] {
+        assert_eq!(get_balance(&source.recover(&target), account), balance, "{target}");
+    }
+    assert_eq!(get_balance(&source.recover(&format!("--through={transfer}")), &receiver), "1");
 }
 
 #[test]

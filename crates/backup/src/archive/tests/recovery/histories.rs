@@ -23,10 +23,10 @@ fn an_archive_that_began_after_a_rollback_does_not_continue_an_abandoned_backup(
             model.time_ms += 300;
             model.upload_object(node, |_| {});
         }
-        for target in [RecoveryTarget::Latest, RecoveryTarget::Time(convert_ms(7000))] {
+        for target in [RecoveryTarget::Latest, RecoveryTarget::Cut(convert_ms(7000))] {
             let error = model.recover(target).expect_err(&format!("new_transfer_count={new_transfer_count}"));
             assert!(error.contains("old data directories"), "{error}");
-            assert_eq!(model.recover_to_named_time(&error), convert_ms(4500));
+            assert_eq!(model.recover_to_named_cut(&error), convert_ms(4500));
         }
     }
 }
