@@ -137,6 +137,8 @@ pub struct Observation {
     pub measurement_start: Instant,
     pub measurement_end: Instant,
     pub commit_count: AtomicU64,
+    /// Those of the workers.
+    pub clients: Vec<Client>,
 }
 
 struct Worker<W: Workload> {
@@ -174,6 +176,7 @@ impl<W: Workload> LoadGenerator<W> {
             measurement_start: start_time + plan.warmup,
             measurement_end: start_time + plan.warmup + plan.duration,
             commit_count: AtomicU64::new(0),
+            clients: self.workers.iter().map(|worker| worker.client.clone()).collect(),
         });
         let workload = &self.workload;
         thread::scope(|scope| {
@@ -383,7 +386,7 @@ impl<W: Workload> Context<W> {
         span: Option<Span>,
         final_answer: Option<Result<(), &Failure>>,
     ) {
-        let Observation { measurement_start, measurement_end, commit_count } = &*self.observation;
+        let Observation { measurement_start, measurement_end, commit_count, .. } = &*self.observation;
         let kind = self.workload.get_kind(operation);
         let kinds = [Some(kind), W::KINDS[kind].superset].into_iter().flatten();
         let statistics = &mut self.records.lock().statistics;

@@ -30,6 +30,7 @@ mod report;
 pub mod schedule;
 mod search;
 mod statistics;
+mod time_table;
 mod violations;
 pub mod width;
 

@@ -12,7 +12,12 @@ use serde::{Serialize, de::DeserializeOwned};
 use serde_json::Value as Json;
 use tokio::time::{sleep, sleep_until};
 use vatline_client::{Client, Destination, NodeId};
-use vatline_model::admin::{AdminRequest, call_times::MethodTimes, transaction::TransactionRequest};
+use vatline_model::admin::{
+    AdminRequest,
+    call_times::MethodTimes,
+    stage_times::{StageReport, StageTime},
+    transaction::TransactionRequest,
+};
 
 use crate::{
     driver::Observation,
@@ -21,7 +26,7 @@ use crate::{
     schedule::Traffic,
 };
 
-const REPORT_TIMEOUT: Duration = Duration::from_secs(2);
+pub const REPORT_TIMEOUT: Duration = Duration::from_secs(2);
 const UPTIME: &str = "/server/uptime_seconds";
 
 type NodeReports = BTreeMap<NodeId, Json>;
@@ -33,6 +38,8 @@ pub struct Samples {
     pub generator_cpu_cores: f64,
     /// Those of the calls that the nodes have answered during the measurement.
     pub method_times: Vec<MethodTimes>,
+    /// The stages of this process's requests, at both ends of the measurement.
+    client_stages: [Vec<StageReport>; 2],
     node_count: usize,
     first: NodeReports,
     last: NodeReports,
@@ -70,7 +77,7 @@ pub struct ServerFigures {
 /// Shows the progress of a run, and samples the nodes at both ends of its measurement.
 pub async fn observe_run(client: &Client, name: &str, observation: &Observation) -> Samples {
     let client = &client.with_timeout(REPORT_TIMEOUT);
-    let Observation { measurement_start, measurement_end, commit_count } = observation;
+    let Observation { measurement_start, measurement_end, commit_count, .. } = observation;
     let duration = *measurement_end - *measurement_start;
     let start_time = SystemTime::now() + measurement_start.saturating_duration_since(Instant::now());
     let sample_nodes = async {
@@ -78,19 +85,22 @@ pub async fn observe_run(client: &Client, name: &str, observation: &Observation)
         let shards = client.list_node_ids().await.unwrap_or_else(|_| nodes.clone());
         sleep_until((*measurement_start).into()).await;
         let first_cpu_seconds = get_process_cpu_seconds();
+        let list_client_stages = || observation.clients.iter().map(Client::get_stage_times).collect();
+        let first_stages = list_client_stages();
         let wait_for_end = async {
             sleep_until((*measurement_end).into()).await;
-            (get_process_cpu_seconds() - first_cpu_seconds) / duration.as_secs_f64()
+            ((get_process_cpu_seconds() - first_cpu_seconds) / duration.as_secs_f64(), list_client_stages())
         };
         let request = AdminRequest::Transaction(TransactionRequest::GetCallTimes);
         let fetch_samples =
             async || tokio::join!(fetch_reports(client, &nodes), fetch_answers(client, &shards, &request));
-        let ((first, first_times), generator_cpu_cores) = tokio::join!(fetch_samples(), wait_for_end);
+        let ((first, first_times), (generator_cpu_cores, last_stages)) = tokio::join!(fetch_samples(), wait_for_end);
         let (last, last_times) = fetch_samples().await;
         let start_unix_ms = start_time.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().as_millis() as u64;
         Samples {
             start_unix_ms,
             generator_cpu_cores,
+            client_stages: [first_stages, last_stages],
             node_count: nodes.len(),
             first,
             last,
@@ -157,9 +167,7 @@ impl Samples {
             node_count: self.node_count,
             reporting_node_count: self.last.len(),
             cpu_cores: self.sum_rates(cpu),
-            max_protocol_thread_cpu_cores: (0..NodeId::MAX_SHARD_COUNT)
-                .filter_map(|index| self.list_rates(&format!("/server/shard_cpu_seconds/{index}")).reduce(f64::max))
-                .reduce(f64::max),
+            max_protocol_thread_cpu_cores: self.list_busiest_shard_cores().reduce(f64::max),
             cpu_us_per_transaction: per_transaction(cpu).map(|seconds| seconds * 1e6),
             protocol_thread_cpu_us_per_transaction: per_transaction(protocol_cpu).map(|seconds| seconds * 1e6),
             syncs_per_transaction: per_transaction("/server/log_syncs_total"),
@@ -184,11 +192,36 @@ impl Samples {
         Some(sent + self.get_rate(node, "/server/peer_frames_received_total")?)
     }
 
+    /// Returns one figure for each node.
+    pub fn list_busiest_shard_cores(&self) -> impl Iterator<Item = f64> {
+        self.last.keys().filter_map(|&node| {
+            let get_cores = |index| self.get_rate(node, &format!("/server/shard_cpu_seconds/{index}"));
+            (0..NodeId::MAX_SHARD_COUNT).map_while(get_cores).reduce(f64::max)
+        })
+    }
+
+    pub fn sum_stage_time(&self, stage_name: &str) -> StageTime {
+        let [seconds, item_count] = ["seconds", "item_count"].map(|field| {
+            let pointer = format!("/server/stages/{stage_name}/{field}");
+            self.last.keys().filter_map(|&node| self.get_increase(node, &pointer)).sum::<f64>()
+        });
+        let mut total = StageTime { seconds, item_count: item_count as u64 };
+        let [first_reports, last_reports] = &self.client_stages;
+        for (first, last) in first_reports.iter().zip(last_reports) {
+            let [first, last] = [first, last].map(|report| report.get(stage_name).copied().unwrap_or_default());
+            // A closed connection takes its totals along.
+            if let Some(item_count) = last.item_count.checked_sub(first.item_count) {
+                total += StageTime { seconds: last.seconds - first.seconds, item_count };
+            }
+        }
+        total
+    }
+
     fn sum_rates(&self, pointer: &str) -> Option<f64> {
         self.list_rates(pointer).reduce(|sum, rate| sum + rate)
     }
 
-    fn list_rates(&self, pointer: &str) -> impl Iterator<Item = f64> {
+    pub fn list_rates(&self, pointer: &str) -> impl Iterator<Item = f64> {
         self.last.keys().filter_map(move |&node| self.get_rate(node, pointer))
     }
 

@@ -12,6 +12,7 @@ use crate::{
     metrics::{Samples, ServerFigures},
     phase_times::{PhaseFigures, format_phase_table},
     statistics::{INFINITE_MS, Kind, Percentiles, Statistics},
+    time_table::TimeTable,
     violations::Violations,
 };
 
@@ -26,6 +27,8 @@ pub struct Measurement {
     pub latency_ms: BTreeMap<&'static str, Percentiles>,
     #[serde(skip_serializing_if = "BTreeMap::is_empty")]
     pub phase_ms: BTreeMap<&'static str, PhaseFigures>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub time_table: Option<TimeTable>,
     pub commit_counts: BTreeMap<&'static str, u64>,
     pub abort_counts: BTreeMap<String, u64>,
     /// Requests without a final answer. Their latency is infinite.
@@ -104,6 +107,7 @@ impl Measurement {
             start_unix_ms: samples.start_unix_ms,
             latency_ms: totals().map(|(kind, total)| (kind.name, total.latencies.compute_percentiles())).collect(),
             phase_ms: BTreeMap::new(),
+            time_table: None,
             commit_counts: totals().map(|(kind, total)| (kind.name, total.commit_count)).collect(),
             abort_counts: statistics.abort_counts.clone(),
             unanswered_count: disjoint_totals().map(|(_, total)| total.latencies.infinite_count).sum(),
@@ -202,6 +206,9 @@ impl fmt::Display for Report {
         writeln!(formatter, "\n{}", format_table(&["Latency in ms", "count", "p50", "p99", "p99.9", "max"], rows))?;
         if !measurement.phase_ms.is_empty() {
             writeln!(formatter, "\n{}", format_phase_table(&measurement.phase_ms))?;
+        }
+        if let Some(table) = &measurement.time_table {
+            writeln!(formatter, "\n{table}")?;
         }
         let Ok(Json::Object(figures)) = serde_json::to_value(&measurement.server) else { return Err(fmt::Error) };
         let rows = figures.into_iter().map(|(name, figure)| match name.strip_suffix("_bytes") {

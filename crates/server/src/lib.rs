@@ -38,6 +38,7 @@ mod credential;
 mod disk_threads;
 mod files;
 mod founding_permit;
+mod hardware_probe;
 mod host;
 mod http;
 mod inbox;

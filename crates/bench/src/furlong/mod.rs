@@ -37,6 +37,7 @@ use crate::{
     report::Measurement,
     search::measure_rates,
     statistics::Statistics,
+    time_table::{TimeTable, probe_hardware},
     violations::Violations,
 };
 
@@ -149,13 +150,19 @@ fn coordinate_run(
         let burst = plan.burst.map(|burst| Burst { rate: burst.rate / f64::from(generator_count), ..burst });
         let share = Plan { rate: rate / f64::from(generator_count), burst, ..plan };
         runtime.block_on(shared_run.publish_plan(step, Some(share)))?;
-        let (mut statistics, samples) = generator.run(&share, |observation| {
+        let (mut statistics, (samples, probes, ())) = generator.run(&share, |observation| {
             let audit = async {
                 if let Some(auditor) = &mut auditor {
                     auditor.audit_repeatedly(observation).await;
                 }
             };
-            runtime.block_on(async { tokio::join!(observe_run(&cluster.client, "Furlong", observation), audit).0 })
+            runtime.block_on(async {
+                tokio::join!(
+                    observe_run(&cluster.client, "Furlong", observation),
+                    probe_hardware(&cluster.client, observation),
+                    audit
+                )
+            })
         });
         for other in runtime.block_on(shared_run.collect::<Statistics>(&format!("statistics/{step}")))? {
             statistics.merge(&other);
@@ -168,6 +175,7 @@ fn coordinate_run(
             "hot_purchase",
         );
         measurement.phase_ms = phases::compute_phase_figures(&statistics, &samples.method_times);
+        measurement.time_table = Some(TimeTable::new(&probes, &samples, &measurement.latency_ms));
         Ok(measurement)
     })?;
     runtime.block_on(shared_run.publish_plan(step, None))?;

@@ -49,6 +49,11 @@ fn generators_share_a_run_on_a_reused_data_set() {
         assert!(first["phase_ms"][kind]["median"][phase].as_f64() > Some(0.0), "{kind} {phase} {}", first["phase_ms"]);
     }
     assert_eq!(first["phase_ms"]["single"]["median"]["fetch"], 0.0);
+    for pointer in
+        ["/limit_ms/purchase/p99", "/latency_per_limit/single/p50", "/stage_ms/log_write", "/nodes/shard_cores/max"]
+    {
+        assert!(first["time_table"].pointer(pointer).unwrap().as_f64() > Some(0.0), "{}", first["time_table"]);
+    }
 
     let shared = [&FURLONG[..], &["--duration", "2", "--run-id", "shared", "--generator-count", "2"]].concat();
     let mut second_generator = cluster.build_command(&shared).args(["--generator-index", "1"]).spawn().unwrap();

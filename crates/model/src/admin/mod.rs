@@ -5,6 +5,7 @@ mod base64_encoding;
 pub mod call_times;
 pub mod deploy;
 pub mod directory;
+pub mod hardware_probe;
 pub mod record;
 pub mod replication;
 pub mod rollback;

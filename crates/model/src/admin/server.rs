@@ -15,7 +15,9 @@ pub const ALLOW_SALVAGE_COMMAND: &str = "vatline node allow-salvage";
 #[serde(rename_all = "snake_case")]
 pub enum ServerRequest {
     /// Answered with the node's retained [`ConsoleRecord`]s from `first_sequence` on, oldest first.
-    ReadConsole { first_sequence: u64 },
+    ReadConsole {
+        first_sequence: u64,
+    },
     /// Starts to upload the spooled turns now. Answered with an `Option` of [`super::backup::ArchiveReport`].
     UploadArchive,
     /// Starts a checkpoint, which passes the committed turns to the record and the spool. Answered at once with `null`.
@@ -25,7 +27,10 @@ pub enum ServerRequest {
     /// Answered with a [`SecretsReport`].
     GetSecretsReport,
     /// Installs a version of the secrets that the cluster's authority has signed. Answered with a [`SecretsReport`].
-    InstallSecrets { update: String },
+    InstallSecrets {
+        update: String,
+    },
+    ProbeHardware(super::hardware_probe::ProbeRequest),
 }
 
 /// How far a node is in the rotation of the cluster's secrets.

@@ -38,6 +38,17 @@ impl Shard {
                 AdminRequest::Server(ServerRequest::GetArchiveConfig) => {
                     encode_document(&self.disk.archive.get_config())
                 }
+                AdminRequest::Server(ServerRequest::ProbeHardware(request)) => {
+                    let find_address = |node| {
+                        Some(self.node.directory().get_members().find(|member| member.id == node)?.peer_address.clone())
+                    };
+                    match self.hardware_probe.handle_request(request, find_address) {
+                        Ok(answer) => encode_document(&answer),
+                        Err(error) => {
+                            ResponseBody::Refused(Failure::new(ErrorCode::InvalidRequest, format!("{error:#}")))
+                        }
+                    }
+                }
                 AdminRequest::Record(request) => {
                     let sources = Sources {
                         now: self.clock.read_now(),

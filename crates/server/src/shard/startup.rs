@@ -18,6 +18,7 @@ use crate::{
     credential::generate_random_bytes,
     disk_threads::DiskThreads,
     founding_permit::FoundingPermit,
+    hardware_probe::HardwareProbe,
     inbox::Inbox,
     known_members::KnownMembers,
     processor_meter::ProcessorMeter,
@@ -112,6 +113,7 @@ impl ShardPlan {
             record: RecordService::new(config.cluster_id.clone(), inbox.clone(), record.get_store()),
             disk: DiskThreads::start(&config, log, store, record, &inbox)?,
             export: ReplyThread::new("backup"),
+            hardware_probe: HardwareProbe::new(config.get_listen_address().ip(), config.data_directory.clone()),
             background: BackgroundPool::new(
                 config.execution.background_thread_count,
                 options.stuck_timeout,
