@@ -340,7 +340,7 @@ pub struct IdleObjectCounts {
 pub struct Load {
     /// In the latest window of about 1 s.
     pub latest: f64,
-    /// Over about 20 s.
+    /// Over about 5 s.
     pub average: f64,
 }
 

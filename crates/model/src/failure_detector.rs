@@ -22,6 +22,8 @@ pub struct ProcessorScore {
     pub speed: u16,
     /// The time for which the hypervisor withholds the processor, in percent of the time for which it runs.
     pub steal_percent: u16,
+    /// The part of the recent seconds for which the protocol thread has run or waited for a core. `None` if it is unknown.
+    pub busy_percent: Option<u8>,
 }
 
 /// What a node says about itself in every message.

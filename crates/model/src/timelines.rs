@@ -20,7 +20,6 @@ pub enum Degradation {
     SlowDisk,
     Stalls,
     CutLinks,
-    StealTime,
     StalledCheckpoint,
     /// From cluster version 2 on. The node has not loaded a deploy that its peers run.
     MissingCode,
@@ -44,7 +43,6 @@ impl fmt::Display for Degradation {
             Self::SlowDisk => "slow disk",
             Self::Stalls => "stalls",
             Self::CutLinks => "cut links",
-            Self::StealTime => "steal time",
             Self::StalledCheckpoint => "stalled checkpoint",
             Self::MissingCode => "missing code",
             Self::StalledUploads => "stalled uploads",
@@ -220,6 +218,9 @@ pub trait Timelines {
     /// Reports that a request waits for a leader of `timeline`. The local replica, if it is idle, starts an election. That
     /// election precedes those for which nothing waits.
     fn activate_timeline(&mut self, _timeline: TimelineId) {}
+
+    /// Reports that the leader of `timeline` has not answered a node. A follower then pings it, to suspect it sooner.
+    fn ping_leader(&mut self, _timeline: TimelineId) {}
 
     /// Returns true if no deploy that this node does not require can have returned by the monotonic `time`, unless it has
     /// missed a majority of `timeline`. The next heartbeats of a majority make it true for any past `time`.

@@ -13,8 +13,8 @@ use vatline_model::{Condition, Degradation, ProcessorScore};
 const OUTLIER_RATIO: u32 = 3;
 /// A smaller difference costs requests less than the transfers and the imbalance would.
 const MIN_EXCESS: Duration = Duration::from_millis(25);
-/// Steal time is an outlier if it makes work take this many percent longer than at the median peer.
-const MIN_SLOWDOWN_PERCENT: u32 = 60;
+/// The same for the sync of a large batch, which checkpoints and compaction delay too.
+const MIN_LOADED_SYNC_EXCESS: Duration = Duration::from_millis(50);
 /// Under a bulk load, any node waits this long for a checkpoint.
 const MIN_CHECKPOINT_WAIT_TIME: Duration = Duration::from_secs(2);
 /// Fewer cut links do not show which end is at fault.
@@ -33,7 +33,11 @@ const BACKOFF_RESET_TICK_COUNT: u32 = 2400;
 pub(crate) struct Scores {
     /// To the median peer. The transport retransmits, so packet loss appears here too.
     pub round_trip: Duration,
+    /// Of a small batch.
     pub sync_time: Duration,
+    /// Of a batch of any size. Under load, a slow disk has only large ones.
+    pub loaded_sync_time: Duration,
+    pub log_byte_rate: u64,
     /// See [`crate::sync_progress::SyncProgress::last_duration`]. Timeouts follow it.
     pub slow_sync_time: Duration,
     /// For how long the node has refused work because it waits for the same checkpoint.
@@ -108,6 +112,8 @@ impl DegradationDetector {
                 Duration::ZERO => previous.sync_time,
                 sync_time => sync_time.max(previous.sync_time * 3 / 4),
             },
+            loaded_sync_time: sample.loaded_sync_time.max(previous.loaded_sync_time * 3 / 4),
+            log_byte_rate: (previous.log_byte_rate * 3 + sample.log_byte_rate) / 4,
             stall_time: sample.stall_time.max(previous.stall_time * 3 / 4),
             operation_rate: (previous.operation_rate * 3 + sample.operation_rate) / 4,
             ..sample
@@ -147,7 +153,12 @@ impl DegradationDetector {
     /// Returns the extra time that a leadership transfer gets because this node is degraded.
     pub fn get_transfer_delay(&self) -> Duration {
         let HealthReport { scores, degradation } = self.report;
-        degradation.map_or(Duration::ZERO, |_| 2 * (scores.round_trip + scores.sync_time))
+        degradation.map_or(Duration::ZERO, |_| 2 * (scores.round_trip + scores.sync_time.max(scores.loaded_sync_time)))
+    }
+
+    /// Returns true if the latest tick had an outlier.
+    pub fn has_outlier(&self) -> bool {
+        self.outlier_bits & 1 != 0
     }
 
     fn find_outlier(&self, sample: Scores, peers: &[HealthReport]) -> Option<Degradation> {
@@ -156,14 +167,6 @@ impl DegradationDetector {
             && (self.do_peers_upload || self.report.degradation == Some(Degradation::StalledUploads))
         {
             return Some(Degradation::StalledUploads);
-        }
-        // Steal time is relative to the busy time, so load does not explain it.
-        let peer_steal_percent = u32::from(compute_median(peers, |scores| scores.processor.steal_percent)?);
-        let max_slowdown_percent = MIN_SLOWDOWN_PERCENT / if self.report.degradation.is_some() { 2 } else { 1 };
-        if (100 + u32::from(sample.processor.steal_percent)) * 100 / (100 + peer_steal_percent)
-            > 100 + max_slowdown_percent
-        {
-            return Some(Degradation::StealTime);
         }
         // Followers checkpoint the same writes, so load does not explain this either.
         let peer_wait_time = compute_median(peers, |scores| scores.checkpoint_wait_time)?;
@@ -200,7 +203,12 @@ impl DegradationDetector {
         } else if exceeds_peers(|scores| scores.round_trip) {
             Some(Degradation::SlowNetwork)
         } else {
-            exceeds_peers(|scores| scores.sync_time).then_some(Degradation::SlowDisk)
+            // A node that logs more than its peers has larger batches, and its followers would have them too.
+            let is_backlog_slow = own.log_byte_rate * 2 / 3 <= compute_median(peers, |scores| scores.log_byte_rate)?
+                && exceeds_peers(|scores| scores.loaded_sync_time)
+                && sample.loaded_sync_time
+                    > compute_median(peers, |scores| scores.loaded_sync_time)? + MIN_LOADED_SYNC_EXCESS;
+            (is_backlog_slow || exceeds_peers(|scores| scores.sync_time)).then_some(Degradation::SlowDisk)
         }
     }
 }
@@ -265,12 +273,21 @@ mod tests {
     }
 
     #[test]
-    fn steal_time_degrades_even_a_busy_node_until_it_has_halved() {
-        let mut detector = DegradationDetector::default();
-        for (steal_percent, expected_count) in [(50, None), (100, Some(12)), (50, None), (20, Some(20))] {
-            let sample =
-                Scores { processor: ProcessorScore { speed: 0, steal_percent }, ..create_scores(9, 90, 20_000) };
-            assert_eq!(count_ticks(&mut detector, sample, 0), expected_count, "steal_percent={steal_percent}");
+    fn slow_sync_of_a_backlog_degrades_a_node_unless_it_logs_more_than_its_peers() {
+        let create_sample = |sync_ms, log_byte_rate| Scores {
+            loaded_sync_time: Duration::from_millis(sync_ms),
+            log_byte_rate,
+            ..create_scores(2, 1, 1000)
+        };
+        let peers = [HealthReport { scores: create_sample(4, 10 << 20), degradation: None }; 2];
+        for (sample, expected) in [
+            (create_sample(150, 10 << 20), Some(Degradation::SlowDisk)),
+            (create_sample(45, 10 << 20), None),
+            (create_sample(150, 40 << 20), None),
+        ] {
+            let mut detector = DegradationDetector::default();
+            (0..100).for_each(|_| detector.record_tick(sample, &peers));
+            assert_eq!(detector.report.degradation, expected, "sample={sample:?}");
         }
     }
 

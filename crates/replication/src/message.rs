@@ -86,6 +86,8 @@ pub(crate) enum NodeMessage {
     UploadAge(Duration),
     /// Only between the shards of one process, at any cluster version.
     ShardCheck(ShardCheck),
+    /// Requests a heartbeat.
+    Ping,
 }
 
 /// See `replicator/disk_state/shard_checks.rs`. A reply states that the sender's peers have had the chance to object to its

@@ -38,6 +38,7 @@ pub(crate) struct Peer {
     pub echo: u64,
     pub is_watched: bool,
     pub is_stopping: bool,
+    /// The connection was reset, or pings went unanswered.
     pub is_disconnected: bool,
     pub silent_tick_count: u32,
     /// For how many more ticks the peer gets heartbeats because it watches this node.

@@ -35,6 +35,16 @@ pub struct ProcessorMeter {
     mean_task_seconds: f64,
     total_ticks: Option<TickCounts>,
     mean_ticks: TickCounts,
+    previous_times: Option<(Instant, ThreadTimes)>,
+    mean_busy_fraction: f64,
+}
+
+/// The totals of the calling thread, in seconds.
+#[derive(Clone, Copy)]
+struct ThreadTimes {
+    running: f64,
+    /// In the kernel's run queue.
+    waiting: f64,
 }
 
 impl ProcessorMeter {
@@ -42,8 +52,20 @@ impl ProcessorMeter {
     pub fn poll_score(&mut self, now: Instant) -> Option<ProcessorScore> {
         (self.next_sample_at <= Some(now)).then(|| {
             self.next_sample_at = Some(now + SAMPLE_INTERVAL);
-            self.record_sample(time_fixed_task(), read_tick_counts())
+            let score = self.record_sample(time_fixed_task(), read_tick_counts());
+            let times = ThreadTimes { running: get_thread_cpu_seconds(), waiting: read_run_queue_seconds() };
+            ProcessorScore { busy_percent: Some(self.record_thread_times(now, times, score.steal_percent)), ..score }
         })
+    }
+
+    /// Returns [`ProcessorScore::busy_percent`]. A thread's CPU time omits steal time.
+    fn record_thread_times(&mut self, now: Instant, times: ThreadTimes, steal_percent: u16) -> u8 {
+        if let Some((previous_time, previous)) = self.previous_times.replace((now, times)) {
+            let running = (times.running - previous.running) * (1.0 + f64::from(steal_percent) / 100.0);
+            let fraction = (running + times.waiting - previous.waiting) / (now - previous_time).as_secs_f64();
+            self.mean_busy_fraction += (fraction.clamp(0.0, 1.0) - self.mean_busy_fraction) * TICK_WEIGHT;
+        }
+        (100.0 * self.mean_busy_fraction).round() as u8
     }
 
     fn record_sample(&mut self, task_seconds: f64, total_ticks: Option<TickCounts>) -> ProcessorScore {
@@ -56,7 +78,8 @@ impl ProcessorMeter {
         }
         let steal_ratio = mean.stolen / mean.busy.max(MIN_BUSY_TICK_COUNT);
         let speed = 1.0 / (self.mean_task_seconds * (1.0 + steal_ratio));
-        ProcessorScore { speed: speed.round() as u16, steal_percent: (100.0 * steal_ratio).round() as u16 }
+        let steal_percent = (100.0 * steal_ratio).round() as u16;
+        ProcessorScore { speed: speed.round() as u16, steal_percent, busy_percent: None }
     }
 }
 
@@ -69,6 +92,12 @@ fn time_fixed_task() -> f64 {
     }
     drop(black_box(tree));
     get_thread_cpu_seconds() - start
+}
+
+/// Returns zero on a system without scheduler statistics.
+fn read_run_queue_seconds() -> f64 {
+    let statistics = std::fs::read_to_string("/proc/thread-self/schedstat").unwrap_or_default();
+    statistics.split_whitespace().nth(1).and_then(|field| field.parse::<f64>().ok()).unwrap_or(0.0) / 1e9
 }
 
 /// Returns `None` on a system without `/proc`.
@@ -95,9 +124,23 @@ mod tests {
                 let line = format!("cpu  {} 1 2 {} 4 5 6 {} 0 0", busy * second, 7 * second, stolen * second);
                 score = meter.record_sample(0.0002, parse_tick_counts(&line));
             }
-            assert_eq!(score, ProcessorScore { speed, steal_percent });
+            assert_eq!(score, ProcessorScore { speed, steal_percent, busy_percent: None });
         }
         assert_eq!(parse_tick_counts("cpu 1 2 3 4"), None);
+    }
+
+    #[test]
+    fn busy_time_includes_steal_time_and_the_run_queue() {
+        for (running, waiting, steal_percent, expected) in
+            [(0.3, 0.0, 0, 30), (0.3, 0.1, 100, 70), (0.6, 0.0, 200, 100)]
+        {
+            let (mut meter, start) = (ProcessorMeter::default(), Instant::now());
+            let record_second = |second: u32| {
+                let times = ThreadTimes { running: running * f64::from(second), waiting: waiting * f64::from(second) };
+                meter.record_thread_times(start + SAMPLE_INTERVAL * second, times, steal_percent)
+            };
+            assert_eq!(Vec::from_iter((0..20).map(record_second)).pop(), Some(expected));
+        }
     }
 
     #[test]

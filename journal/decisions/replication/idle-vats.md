@@ -62,3 +62,27 @@ Nothing ran with 2 million vats.
 | Backup of 150,000 vats of 1 KB | 66 s. The command sends one request for each vat |
 | `bench idle-vats --vats 150000 --active-fraction 0.13 --rate 3000 --duration 15 --pause 15` | No violation. First calls had a p99 of 198 and 148 ms, and later calls of 106 and 58 ms |
 | Empty disk with 150,000 vats | About 900 vats a second at first, and 300 after two thirds |
+
+## Rebuilding a disk
+
+Every checkpoint job writes the key of the log's start, so its run overlaps all others, and every sixth job rewrites up to 256 MiB. A sender had 64 sessions, and each waited for a job.
+
+| Option | Verdict |
+|---|---|
+| Log a small snapshot, and let ordinary checkpoints store it | No extra job, but a new record in the log. Not built |
+| More sessions | Each flush visits all of them, and jobs still follow each other at once |
+| Sessions that have sent their last chunk wait outside the limit, and the recipient paces its jobs | Chosen. Up to 4,096 wait, and a job that completes many delays the next by up to 500 ms. A single move does not wait |
+
+| Build | Load average | Result |
+|---|---|---|
+| That change alone | 45 to 120 | 13.5 minutes. About 1,400 vats/s for 40 s while the leader of the directory changed, then 3,700, falling to 1,900 |
+| With three further fixes | 115 to 140, with tests on the same cores | 14.5 minutes. 3,800 vats/s for the first 2.5 minutes, until the tests started |
+
+The earlier code was not run with an optimized build, so the gain of the first change alone is unknown. The fixes were measured only together. Two of them:
+
+- The recovering node checked twice a second whether it had all replicas, by looking up each from the first. That took 300 ms near the end. It now subtracts two bitmaps.
+- Each change of membership made the next tick collect the peers of all 50,000 active replicas: 25 ms, and a tenth of the protocol threads' time. The search now ends once it has found every watched peer.
+
+A third of the remaining protocol time is range scans of the store, when a leader starts and before it steps down. One read of a small vat's whole range would replace them.
+
+Those runs had 2 million vats, on 49b502cf. On 0.5.0, the same change and the first two fixes repaired 200,000 vats of 1 KB in 64 s, against 88% of them in 240 s.

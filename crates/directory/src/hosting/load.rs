@@ -8,11 +8,11 @@ use vatline_replication::Replicator;
 use crate::{context::Context, message::Load};
 
 pub const LOAD_WINDOW: Duration = Duration::from_secs(1);
-/// The weight of the latest window in the average, which thus covers about the last 20 s.
-const WINDOW_WEIGHT: f64 = 0.05;
-/// From this load on a core is nearly saturated, and one window has so many samples that the average needs only a few.
-const SATURATING_LOAD: f64 = 60_000.0;
-const SATURATED_WINDOW_WEIGHT: f64 = 0.4;
+/// The weight of the latest window in the average, which thus covers about the last 5 s. Averages are comparable only
+/// if all nodes use the same weight.
+const WINDOW_WEIGHT: f64 = 0.2;
+/// An average has settled if it differs by less than this fraction from the latest window.
+const MAX_SETTLED_DEVIATION: f64 = 0.25;
 /// A timeline's rate counts only up to this, plus [`MAX_GROWTH_FACTOR`] times its rate in the previous window. A single
 /// large turn, as in a bulk load, does not predict any future load.
 const MAX_INITIAL_RATE: f64 = 32.0;
@@ -55,8 +55,9 @@ impl LoadMeter {
         self.node_load
     }
 
-    pub fn is_saturated(&self) -> bool {
-        self.node_load.latest >= SATURATING_LOAD
+    /// Returns false while the average follows a change of the load.
+    pub fn has_settled(&self) -> bool {
+        (self.node_load.latest - self.node_load.average).abs() < MAX_SETTLED_DEVIATION * self.node_load.latest
     }
 
     pub fn get_timeline_load(&self, timeline: TimelineId) -> Load {
@@ -82,13 +83,13 @@ impl LoadMeter {
         self.window_start = context.now;
         self.detect_bulk_creation(context);
         replicator.take_write_counts().into_iter().for_each(|(timeline, count)| self.record_writes(timeline, count));
-        let weight = if self.is_saturated() { SATURATED_WINDOW_WEIGHT } else { WINDOW_WEIGHT };
         self.node_load = Load::default();
         let is_creating = self.is_bulk_creation_running(context);
         self.timelines.retain(|timeline, rates| {
             let measured_rate = std::mem::take(&mut rates.write_count) as f64 / elapsed.as_secs_f64();
             let latest = measured_rate.min(MAX_INITIAL_RATE + MAX_GROWTH_FACTOR * rates.measured_rate);
-            let average = if is_creating { 0.0 } else { rates.load.average + weight * (latest - rates.load.average) };
+            let average =
+                if is_creating { 0.0 } else { rates.load.average + WINDOW_WEIGHT * (latest - rates.load.average) };
             (rates.measured_rate, rates.load) = (measured_rate, Load { latest, average });
             let is_retained = average.max(latest) >= MIN_AVERAGE_RATE && context.led_timelines.contains(timeline);
             if is_retained {

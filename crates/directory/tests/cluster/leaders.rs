@@ -95,10 +95,7 @@ fn a_dominant_timeline_moves_only_to_a_much_faster_follower() {
         let (mut cluster, vats) = start_cluster(9, 1, 30);
         let replicas = cluster.get_replicas(vats[0]).to_vec();
         for (&node, speed) in replicas.iter().zip(speeds) {
-            cluster
-                .get_process(node)
-                .replicator
-                .set_processor_score(vatline_model::ProcessorScore { speed, steal_percent: 0 });
+            cluster.get_process(node).replicator.set_processor_score(ProcessorScore { speed, ..Default::default() });
         }
         for _ in 0..3 {
             run_load(&mut cluster, 10, &[(vats[0], 50)]);
@@ -194,6 +191,62 @@ fn leaders_spread_by_load_and_then_stay() {
     }
     run_load(&mut cluster, 80, &load);
     assert_eq!(vats.iter().map(|&vat| cluster.find_leader(vat).unwrap()).collect::<Vec<_>>(), leaders);
+}
+
+fn set_processor_scores(cluster: &mut Cluster, node: NodeId, busy_percent: u8, steal_percent: u16) {
+    let score = ProcessorScore { speed: 0, steal_percent, busy_percent: Some(busy_percent) };
+    cluster.get_process(node).replicator.set_processor_score(score);
+}
+
+/// Returns one write per round for each of `vat_count` vats of each node.
+fn create_even_load(cluster: &mut Cluster, vats: &[TimelineId], vat_count: usize) -> Vec<(TimelineId, u32)> {
+    let mut load = Vec::new();
+    for node in cluster.get_running_nodes() {
+        let led_vats = vats.iter().filter(|&&vat| cluster.find_leader(vat) == Some(node));
+        load.extend(led_vats.take(vat_count).map(|&vat| (vat, 1)));
+    }
+    assert_eq!(load.len(), vat_count * cluster.get_running_nodes().len());
+    load
+}
+
+#[test]
+fn a_node_with_idle_time_keeps_its_leaderships() {
+    let (mut cluster, mut vats) = start_cluster(3, 6, 90);
+    vats.retain(|&vat| cluster.find_leader(vat) == Some(NodeId(1)));
+    set_processor_scores(&mut cluster, NodeId(1), 60, 150);
+    let transfer_count = count_transfers(&mut cluster);
+    run_load(&mut cluster, 30, &Vec::from_iter(vats.iter().map(|&vat| (vat, 1))));
+    assert_eq!(count_transfers(&mut cluster), transfer_count);
+}
+
+#[test]
+fn the_start_of_an_even_load_moves_no_leader_of_saturated_nodes() {
+    let (mut cluster, vats) = start_cluster(3, 6, 90);
+    (1..=3).for_each(|id| set_processor_scores(&mut cluster, NodeId(id), 100, 0));
+    let transfer_count = count_transfers(&mut cluster);
+    let load = create_even_load(&mut cluster, &vats, 15);
+    run_load(&mut cluster, 20, &load);
+    assert_eq!(count_transfers(&mut cluster), transfer_count);
+}
+
+#[test]
+fn steal_time_moves_a_part_of_the_leaderships_of_a_saturated_node() {
+    let (mut cluster, vats) = start_cluster(3, 6, 450);
+    let load = create_even_load(&mut cluster, &vats, 100);
+    for (id, busy_percent, steal_percent) in [(1, 80, 100), (2, 50, 0), (3, 50, 0)] {
+        set_processor_scores(&mut cluster, NodeId(id), busy_percent, steal_percent);
+    }
+    let mut counts = vec![count_leaders(&mut cluster, NodeId(1))];
+    run_load(&mut cluster, 15, &load);
+    assert_eq!(count_leaders(&mut cluster, NodeId(1)), counts[0], "the node has no backlog");
+    set_processor_scores(&mut cluster, NodeId(1), 100, 100);
+    for _ in 0..8 {
+        run_load(&mut cluster, 5, &load);
+        counts.push(count_leaders(&mut cluster, NodeId(1)));
+    }
+    // With 60 of the 300, the node is as busy as its peers.
+    assert!((30..50).contains(&(counts[0] - counts[8])), "{counts:?}");
+    assert!(counts.windows(2).all(|pair| (0..=32).contains(&(pair[0] - pair[1]))), "{counts:?}");
 }
 
 /// Runs one period of 7 s for each element of `weights`, which has the writes per round of 20 vats of each node.

@@ -2,7 +2,7 @@
 //!
 //! A replica has a timer only while it has no live leader. Available voters campaign in a fixed order, one
 //! `election_delay` apart, so the first usually wins at once. Retries back off exponentially, so that overload does not
-//! feed itself. A replica with a live leader ignores pre-votes, which makes a false suspicion harmless.
+//! feed itself. A replica with a live leader defers pre-votes, which makes a false suspicion harmless.
 //!
 //! A due campaign waits for its turn in `replicator/campaigns.rs`.
 //!
@@ -300,6 +300,15 @@ impl Replica {
         });
         if let Some(position) = position {
             self.learn_commit(context, position);
+        }
+    }
+
+    /// Handles the deferred pre-vote as if the network had delayed it, unless the leader is still live.
+    pub(super) fn retry_deferred_pre_vote(&mut self, context: &mut Context) {
+        if self.get_live_leader(context).is_none()
+            && let Some((candidate, request)) = self.deferred_pre_vote.take().map(|deferred| *deferred)
+        {
+            self.handle_message(context, candidate, request);
         }
     }
 

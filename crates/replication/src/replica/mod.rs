@@ -95,6 +95,8 @@ pub(crate) struct Replica {
     stream: steady_state::Stream,
     election: ElectionTimer,
     deferred_votes: Vec<DeferredVote>,
+    /// The latest pre-vote that a live leader or the survey has left unanswered. Its sender repeats it only after a backoff.
+    deferred_pre_vote: Option<Box<(ReplicaId, ReplicaMessage<'static>)>>,
     survey: Option<Box<survey::Survey>>,
     later_member_check: Option<Box<later_members::LaterMemberCheck>>,
     /// Since it was loaded, the replica has applied all that a leader had reported as committed in its own term.
@@ -145,6 +147,7 @@ impl Replica {
             stream: Default::default(),
             election: ElectionTimer::default(),
             deferred_votes: Vec::new(),
+            deferred_pre_vote: None,
             survey: None,
             later_member_check: None,
             has_reached_leader: false,
@@ -303,14 +306,14 @@ impl Replica {
             }
             &ReplicaMessage::VoteRequest { is_pre_vote, term, last, commit } => {
                 let request = ReplicaMessage::VoteRequest { is_pre_vote, term, last, commit };
-                if !self.admit_later_member(context, sender, sender.serial, Some(request.clone()))
-                    || (is_pre_vote && !self.admit_pre_vote(context, sender, term, last))
-                {
+                if !self.admit_later_member(context, sender, sender.serial, Some(request.clone())) {
                     return;
                 }
-                let is_answerable = term < self.raft.term || self.can_support_log(context, last);
-                if is_pre_vote && !is_answerable {
-                    self.defer_pre_vote(sender, request);
+                let is_admitted = !is_pre_vote || self.admit_pre_vote(context, sender, term, last);
+                let is_answerable = is_admitted && (term < self.raft.term || self.can_support_log(context, last));
+                let has_leader = self.leader.is_none() && self.get_live_leader(context).is_some();
+                if is_pre_vote && !is_answerable && (is_admitted || has_leader) {
+                    self.deferred_pre_vote = Some(Box::new((sender, request)));
                 }
                 is_answerable
             }
@@ -444,6 +447,7 @@ impl Replica {
         let has_new_vote = self.logged_term_and_vote != (self.raft.term, self.raft.vote);
         if has_new_vote {
             self.logged_term_and_vote = (self.raft.term, self.raft.vote);
+            self.deferred_pre_vote = None;
             self.log_hard_state(context);
             self.vote_sequence = self.last_sequence;
         }
@@ -591,6 +595,7 @@ impl Replica {
             self.forget_leader(context, leader);
         } else {
             self.schedule_ranked_campaign(context, Default::default());
+            self.retry_deferred_pre_vote(context);
         }
     }
 }

@@ -21,8 +21,6 @@ use crate::{
 pub(super) struct Survey {
     answers: SmallVec<[(ReplicaId, LogPosition); 4]>,
     follows_rollback: bool,
-    /// The latest pre-vote that has arrived before an answer. Its sender would repeat it only after a backoff.
-    deferred_pre_vote: Option<(ReplicaId, ReplicaMessage<'static>)>,
 }
 
 /// Returns true if `member` is available, or will be when its node has checked its disk.
@@ -117,17 +115,8 @@ impl Replica {
         };
         survey.answers.retain(|answer| answer.0 != sender);
         survey.answers.push((sender, last));
-        let deferred_pre_vote = survey.deferred_pre_vote.take();
         self.schedule_ranked_campaign(context, Default::default());
-        if let Some((candidate, request)) = deferred_pre_vote.filter(|_| self.get_live_leader(context).is_none()) {
-            self.handle_message(context, candidate, request);
-        }
-    }
-
-    pub(super) fn defer_pre_vote(&mut self, sender: ReplicaId, request: ReplicaMessage<'static>) {
-        if let Some(survey) = &mut self.survey {
-            survey.deferred_pre_vote = Some((sender, request));
-        }
+        self.retry_deferred_pre_vote(context);
     }
 
     /// Follows an `Append` of `term`. Ends the survey if this replica now has every committed entry.

@@ -276,6 +276,7 @@ impl Replicator {
             boot_sequence: LogSequence::default(),
             node_value_sequence: LogSequence::default(),
             liveness: Default::default(),
+            pings: Default::default(),
             measurements: Default::default(),
             creations: Default::default(),
             checkpoints,

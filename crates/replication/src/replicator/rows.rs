@@ -304,6 +304,10 @@ impl Timelines for Replicator {
         }
     }
 
+    fn ping_leader(&mut self, timeline: TimelineId) {
+        self.start_leader_pings(timeline);
+    }
+
     fn is_backlogged(&self, timeline: TimelineId) -> bool {
         self.context.config.memory.is_exhausted() || self.is_log_backlogged(timeline)
     }

@@ -1,9 +1,9 @@
 //! Measures this node for [`crate::degradation`], and transfers its leaderships while it is degraded.
 
-use std::{mem, time::Duration};
+use std::{cmp::Reverse, mem, time::Duration};
 
 use vatline_model::{Degradation, NodeId, ProcessorScore, UploadProgress};
-use vatline_storage::LogSequence;
+use vatline_storage::{LogBatch, LogSequence};
 
 use super::Replicator;
 use crate::degradation::{Scores, is_outlier};
@@ -11,6 +11,9 @@ use crate::degradation::{Scores, is_outlier};
 /// A sync with more bytes before it measures the load, not the disk's latency.
 const MAX_SAMPLED_SYNC_BYTES: usize = 256 << 10;
 const MAX_TRANSFERS_PER_TICK: usize = 256;
+/// In a tick, a slow node transfers this fraction of its usual leaderships, a third of its replicas, or the minimum.
+const SLOW_STEP_DIVISOR: usize = 16;
+const MIN_SLOW_STEP_SIZE: usize = 16;
 /// Per tick. Successors with large rows start slowly, and a timeline that waited for the others would have no leader meanwhile.
 pub(super) const MAX_TRANSFERRED_SEEK_BYTES: usize = 32 << 20;
 /// An upload of a peer counts if it has ended this long after this node's have stalled. An outage of the archive reaches the
@@ -25,6 +28,12 @@ pub(super) struct Measurements {
     /// The last record and the submission time of the log batch that is being timed.
     timed_batch: Option<(LogSequence, Duration)>,
     sync_time: Duration,
+    /// Like `timed_batch`, whatever its size.
+    loaded_batch: Option<(LogSequence, Duration)>,
+    /// The last such sample since the previous tick.
+    loaded_sync_time: Duration,
+    /// Since the previous tick.
+    logged_bytes: usize,
     pub checkpoint_wait_time: Duration,
     operation_count: u64,
     /// The store's estimate of a seek, for each transfer in this tick.
@@ -32,7 +41,10 @@ pub(super) struct Measurements {
 }
 
 impl Measurements {
-    pub fn record_log_batch(&mut self, now: Duration, last_sequence: LogSequence, unsynced_bytes: usize) {
+    pub fn record_log_batch(&mut self, now: Duration, batch: &LogBatch, unsynced_bytes: usize) {
+        let last_sequence = batch.last_sequence();
+        self.logged_bytes += batch.byte_count();
+        self.loaded_batch.get_or_insert((last_sequence, now));
         if unsynced_bytes <= MAX_SAMPLED_SYNC_BYTES {
             self.timed_batch.get_or_insert((last_sequence, now));
         } else {
@@ -45,6 +57,15 @@ impl Measurements {
         if let Some((_, submitted_at)) = self.timed_batch.take_if(|(sequence, _)| *sequence <= durable) {
             self.sync_time = now - submitted_at;
         }
+        if let Some((_, submitted_at)) = self.loaded_batch.take_if(|(sequence, _)| *sequence <= durable) {
+            self.loaded_sync_time = now - submitted_at;
+        }
+    }
+
+    /// A batch that is still waiting counts too, because a sync can take longer than a tick.
+    fn take_loaded_sync_time(&mut self, now: Duration) -> Duration {
+        let waiting_time = self.loaded_batch.map_or(Duration::ZERO, |(_, submitted_at)| now - submitted_at);
+        mem::take(&mut self.loaded_sync_time).max(waiting_time)
     }
 }
 
@@ -63,16 +84,19 @@ impl Replicator {
         if self.checkpoints.is_busy() && context.are_checkpoints_backlogged() {
             measurements.checkpoint_wait_time += context.config.tick_interval;
         }
+        let elapsed_seconds = (context.config.tick_interval + stall_time).as_secs_f64();
         let sample = Scores {
             // The lower median, so that one slow peer of two does not count.
             round_trip: round_trips.get(round_trips.len().saturating_sub(1) / 2).copied().unwrap_or_default(),
             sync_time: measurements.sync_time,
+            loaded_sync_time: measurements.take_loaded_sync_time(context.now),
+            log_byte_rate: (mem::take(&mut measurements.logged_bytes) as f64 / elapsed_seconds) as u64,
             slow_sync_time: context.sync_progress.last_duration,
             checkpoint_wait_time: measurements.checkpoint_wait_time,
             stall_time,
             processor: measurements.processor,
             cut_link_count: measurements.cut_link_count,
-            operation_rate: (new_count as f64 / (context.config.tick_interval + stall_time).as_secs_f64()) as u64,
+            operation_rate: (new_count as f64 / elapsed_seconds) as u64,
         };
 
         // An idle node has no current sync time. While two nodes differ, both log a record at each tick to get one.
@@ -109,21 +133,42 @@ impl Replicator {
         self.transfer_leaderships();
     }
 
+    /// Slowness can pass, or be a queue that the first transfers remove. So a slow node transfers its heaviest timelines
+    /// first, and only while the measurement lasts.
     fn transfer_leaderships(&mut self) {
-        let led_timelines: Vec<_> = self.context.queues.eviction_order.iter().copied().collect();
+        let mut led_timelines: Vec<_> = self.context.queues.eviction_order.iter().copied().collect();
+        let step_size = match self.get_degradation() {
+            Some(Degradation::SlowNetwork | Degradation::SlowDisk | Degradation::Stalls) => {
+                if !self.context.peers.own_health.has_outlier() {
+                    return;
+                }
+                let get_load = |timeline| self.replicas[&timeline].leader.as_ref().map(|leader| leader.write_count);
+                led_timelines.sort_by_cached_key(|&timeline| Reverse(get_load(timeline)));
+                (self.replicas.len() / 3 / SLOW_STEP_DIVISOR).clamp(MIN_SLOW_STEP_SIZE, MAX_TRANSFERS_PER_TICK)
+            }
+            _ => MAX_TRANSFERS_PER_TICK,
+        };
         let mut transfer_count = 0;
         for timeline in led_timelines {
             let successor = self.replicas[&timeline].choose_successor(&self.context);
             transfer_count += usize::from(successor.is_some_and(|node| self.transfer_leadership(timeline, node)));
-            if transfer_count == MAX_TRANSFERS_PER_TICK {
+            if transfer_count == step_size {
                 return;
             }
         }
     }
 
-    /// Optional. Without it, steal time degrades no node, and all processors count as equally fast.
+    /// Optional. Without it, all processors count as equally fast, and as busy.
     pub fn set_processor_score(&mut self, score: ProcessorScore) {
         self.measurements.processor = score;
+    }
+
+    /// `node` can be this one.
+    pub fn get_processor_score(&self, node: NodeId) -> ProcessorScore {
+        if node == self.context.config.node {
+            return self.measurements.processor;
+        }
+        self.context.peers.get(node).map(|peer| peer.health.scores.processor).unwrap_or_default()
     }
 
     /// Call it several times per tick while the node has an archive. From cluster version 2 on, a node whose uploads stall

@@ -203,3 +203,41 @@ fn elections_are_bounded_and_begin_with_the_requested_timeline() {
     assert!(cluster.get_replicator(NODE_2).get_report().campaigns_total < campaign_count + 20);
     cluster.run_until(ms(10_000), |cluster| cluster.sum_counter(|report| report.leader_count) == 60);
 }
+
+#[test]
+fn pings_cause_no_suspicion_of_a_leader_that_stalls_for_400_ms() {
+    for step_probability in [0.0, 0.1] {
+        let mut cluster = start_cluster(3, 5, |_| {});
+        cluster.step_probability = step_probability;
+        let suspicion_count = cluster.sum_counter(|report| report.suspicions_total);
+        for phase in (0..500).step_by(30) {
+            for (is_paused, duration_ms) in [(false, 600 + phase), (true, 400)] {
+                cluster.get_machine(NODE_1).is_paused = is_paused;
+                for _ in 0..duration_ms / 10 {
+                    for follower in [NODE_2, NODE_3] {
+                        cluster.get_replicator(follower).ping_leader(TIMELINE);
+                    }
+                    cluster.run_for(ms(10));
+                }
+            }
+        }
+        assert_eq!(cluster.sum_counter(|report| report.suspicions_total), suspicion_count);
+        assert_eq!(cluster.sum_counter(|report| report.elections_total), 5);
+    }
+}
+
+#[test]
+fn paused_leader_is_replaced_half_a_second_after_both_followers_have_begun_to_ping_it() {
+    for followers in [[NODE_2, NODE_3], [NODE_3, NODE_2]] {
+        let mut cluster = start_cluster(3, 6, |_| {});
+        cluster.step_probability = 0.0;
+        cluster.run_for(ms(1_000));
+        cluster.get_machine(NODE_1).is_paused = true;
+        for (follower, delay) in followers.into_iter().zip([ms(20), ms(140)]) {
+            cluster.run_for(delay);
+            cluster.get_replicator(follower).ping_leader(TIMELINE);
+        }
+        cluster.run_until(ms(520), |cluster| cluster.get_replicator(followers[1]).suspected_peers().count() == 1);
+        cluster.run_until(ms(60), |cluster| cluster.sum_counter(|report| report.elections_total) == 12);
+    }
+}

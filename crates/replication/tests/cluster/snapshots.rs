@@ -125,6 +125,30 @@ fn snapshots_that_wait_long_for_the_throttle_all_finish() {
 }
 
 #[test]
+fn one_checkpoint_job_stores_the_snapshots_of_many_small_timelines() {
+    const TIMELINE_COUNT: u32 = 300;
+    let mut cluster = Cluster::new(1, 4, |config| {
+        (config.checkpoint_interval, config.history_bytes, config.catch_up_bytes) = (ms(300), 0, 0);
+    });
+    cluster.step_probability = 0.0;
+    cluster.create_timelines(TIMELINE_COUNT, &get_nodes(&[1, 2, 3]));
+    cluster.run_for(ms(2_000));
+    cluster.get_machine(NODE_4).is_checkpoint_stalled = true;
+    for timeline in (0..TIMELINE_COUNT).map(TimelineId) {
+        cluster.get_replicator(NODE_1).reconfigure(timeline, 1, &get_nodes(&[1, 2, 4]));
+    }
+    cluster.run_for(ms(2_000));
+    cluster.get_machine(NODE_4).is_checkpoint_stalled = false;
+    let mut installation_counts = std::collections::BTreeSet::new();
+    cluster.run_until(ms(10_000), |cluster| {
+        installation_counts.insert(count_installations(cluster, NODE_4));
+        installation_counts.contains(&TIMELINE_COUNT.into())
+    });
+    // None, those of the stalled job, and all.
+    assert!(installation_counts.len() <= 3, "installation_counts={installation_counts:?}");
+}
+
+#[test]
 fn leadership_stays_with_the_sender_of_a_snapshot() {
     let mut cluster = start_cluster(4, 1, use_slow_snapshots);
     cluster.run_for(ms(2_000));

@@ -133,6 +133,15 @@ impl Cluster {
         }
     }
 
+    /// Slows down the processor of `node`, and tells the node.
+    pub fn set_steal_time(&mut self, node: NodeId, steal_percent: u16) {
+        let machine = self.get_machine(node);
+        machine.processor.as_mut().expect("the node has a processor").add_steal_time(steal_percent);
+        if let Some(process) = &mut machine.process {
+            process.node.set_processor_score(vatline_model::ProcessorScore { steal_percent, ..Default::default() });
+        }
+    }
+
     /// Drops the frames and requests that wait for a paused node.
     pub fn discard_network_inputs(&mut self, node: NodeId) {
         for shard in self.list_shards(node) {

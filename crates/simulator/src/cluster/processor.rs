@@ -86,6 +86,10 @@ impl Processor {
         }
     }
 
+    pub(super) fn add_steal_time(&mut self, steal_percent: u16) {
+        self.cost_percent = self.cost_percent * (100 + u32::from(steal_percent)) / 100;
+    }
+
     pub(super) fn busy_until(&self) -> Duration {
         self.busy_until
     }

@@ -60,6 +60,12 @@ pub struct PeakOptions {
     /// Simulate packets instead of whole frames, and delay those of the last node.
     #[arg(long)]
     pub slow_node_delay_ms: Option<u64>,
+    /// The hypervisor withholds the processor of the last node for this percentage of its busy time.
+    #[arg(long, default_value_t = 0)]
+    pub steal_percent: u16,
+    /// The vats of each shard. The default is 1.
+    #[arg(long)]
+    pub vats_per_shard: Option<u32>,
     /// Give each node a core of a large machine that is this many times slower, instead of a small machine.
     #[arg(long, value_parser = clap::value_parser!(u32).range(1..))]
     pub core_slowdown: Option<u32>,
@@ -127,7 +133,7 @@ pub fn run_peak_scenario(seed: u64, options: &PeakOptions) -> Result<PeakRun, Vi
         .round_trip_ms
         .inspect(|&round_trip_ms| cluster_options.network_latency = Duration::from_millis(round_trip_ms) / 2);
     cluster_options.shard_count = options.shard_count.unwrap_or(cluster_options.shard_count);
-    let vat_count = options.node_count * u32::from(cluster_options.shard_count);
+    let vat_count = options.node_count * u32::from(cluster_options.shard_count) * options.vats_per_shard.unwrap_or(1);
     let mut simulation = Simulation::new(seed, cluster_options);
     simulation.deploy(vat_count)?;
     simulation.run_for(Duration::from_secs(1))?;
@@ -145,6 +151,9 @@ pub fn run_peak_scenario(seed: u64, options: &PeakOptions) -> Result<PeakRun, Vi
         machine.sync_delay = Duration::from_millis(options.sync_delay_ms);
         let processor = machine.processor.insert(Processor::new(simulation.rng.random(), start));
         processor.costs = options.core_slowdown.map_or(processor.costs, ProcessorCosts::for_large_machine);
+    }
+    if options.steal_percent > 0 {
+        simulation.cluster.set_steal_time(NodeId(options.node_count), options.steal_percent);
     }
     simulation.cluster.are_requests_pipelined = options.core_slowdown.is_some();
     simulation.clients.abandon_probability = options.abandon_refused.into();

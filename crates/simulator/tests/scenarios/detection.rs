@@ -70,6 +70,18 @@ fn known_issue_purchases_return_to_their_latency_on_any_seed_while_a_zone_with_s
     }
 }
 
+#[test]
+fn purchases_take_less_than_1_s_when_the_hot_leader_is_paused() -> TestResult {
+    for seed in 0..3 {
+        let mut run = run_peak_scenario(seed, &create_options(24, PeakFault::PauseHotLeader, 4))?;
+        let latency = get_purchase_latency(&run, 100, Duration::ZERO..Duration::MAX);
+        assert!(latency < SECOND, "seed={seed} latency={latency:?}");
+        assert!(run.samples.iter().all(|sample| sample.is_successful));
+        run.simulation.verify()?;
+    }
+    Ok(())
+}
+
 /// The node's peer reports it, and the directory's direct pings are lost or their answers are.
 #[test]
 fn node_with_cut_links_to_a_peer_and_the_directory_is_not_avoided() -> TestResult {

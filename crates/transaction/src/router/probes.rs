@@ -176,6 +176,7 @@ impl Router {
     pub fn handle_probe(&mut self, host: &mut Host, timeline: TimelineId, origin: NodeId, is_serving: bool) {
         if !is_serving && host.timelines.get_leader_status(timeline) != LeaderStatus::NotHosted {
             host.timelines.activate_timeline(timeline);
+            host.timelines.ping_leader(timeline);
             let (nodes, probed_at) = self.watchers.entry(timeline).or_default();
             if host.now.monotonic > std::mem::replace(probed_at, host.now.monotonic) + self.timeouts.unavailability {
                 nodes.clear();
