@@ -73,5 +73,7 @@ On 45 nodes without a fault, at a load average of 130 to 150, neither commit sus
 
 The measurements above are those of 49b502cf, from which the pings and the deferred pre-votes were ported.
 
-The port failed `hot_leader_and_its_successor_survive_the_packets_of_600_nodes`: no hot purchase succeeded after the pause. The successor received 4,600 frames a
-second and sent almost none for 0.75 s, which heartbeats tolerate and pings do not. So a node starts no pings for 5 s after it has begun to suspect any peer.
+The port failed `hot_leader_and_its_successor_survive_the_packets_of_600_nodes`. I guessed that pings had deposed the saturated successor, and suspended them for 5 s after
+any suspicion. That changed nothing, and was removed. The cause was [an older bug](../../bugs/network/new-leader-reports-directly.md).
+
+A follower now pings only a leader that the other voters could replace. While a zone is down, an earlier suspicion could only cost a timeline its majority.

@@ -8,12 +8,10 @@ use std::{collections::BTreeMap, time::Duration};
 use vatline_model::{NodeId, TimelineId};
 
 use super::Replicator;
-use crate::{Config, message::NodeMessage};
+use crate::{Config, ReplicaId, message::NodeMessage};
 
 /// A node is suspected after this many ping intervals without a message.
 const MAX_SILENT_INTERVAL_COUNT: u32 = 10;
-/// No pings start for this long after a suspicion has. The successors of the failed node can be silent under their backlog.
-const FAILOVER_TIME: Duration = Duration::from_secs(5);
 
 #[derive(Default)]
 pub(super) struct Pings {
@@ -36,13 +34,15 @@ fn get_ping_interval(config: &Config) -> Duration {
 }
 
 impl Replicator {
-    /// Starts to ping the node that leads `timeline`. The first ping waits for one interval, so a busy leader gets none.
+    /// Starts to ping the node that leads `timeline`, if the other voters could replace it. The first ping waits for one
+    /// interval, so a busy leader gets none.
     pub(super) fn start_leader_pings(&mut self, timeline: TimelineId) {
-        let context = &self.context;
-        let leader = self.replicas.get(&timeline).and_then(|replica| replica.get_live_leader(context));
-        let is_failing_over =
-            || context.peers.detector.suspicions().any(|(_, start)| context.now < start + FAILOVER_TIME);
-        if let Some(leader) = leader.filter(|leader| leader.node != context.config.node && !is_failing_over()) {
+        let (context, Some(replica)) = (&self.context, self.replicas.get(&timeline)) else { return };
+        let is_replaceable = |leader: &ReplicaId| {
+            leader.node != context.config.node
+                && replica.membership().is_majority(|member| member.id != *leader && context.is_available(member))
+        };
+        if let Some(leader) = replica.get_live_leader(context).filter(is_replaceable) {
             self.pings.nodes.entry(leader.node).or_insert((context.now + get_ping_interval(&context.config), 1));
         }
     }

@@ -171,6 +171,8 @@ impl Router {
         nodes.extend(self.probes.contains_key(&timeline).then_some(self.node));
 
         nodes.into_iter().for_each(|node| self.report_leader(host, timeline, node, true));
+        // A leadership can begin after the run. Reports that leave directly make every watcher answer directly.
+        self.relays.update_hub(host, &mut self.detours, &self.processes);
     }
 
     pub fn handle_probe(&mut self, host: &mut Host, timeline: TimelineId, origin: NodeId, is_serving: bool) {
