@@ -1,16 +1,16 @@
 //! The work of the checkpoint thread: it folds entries and snapshot chunks into rows, and writes them to the state store.
 
-use std::{collections::HashMap, sync::Arc};
+use std::sync::Arc;
 
 use bytes::Bytes;
-use foldhash::fast::FixedState;
 use vatline_model::{Key, RowUpdate, TimelineId};
-use vatline_storage::{Checkpoint, LogHandle, LogSequence, StateStore, StorageError};
+use vatline_storage::{Checkpoint, LogHandle, StateStore, StorageError};
 
 use crate::{
     HistoryEntry, HistoryRun,
-    entry::{WriteKind, decode_writes, fold_write, split_writes},
+    entry::{decode_writes, split_writes},
     entry_log::EntryRun,
+    folding::RowAccumulator,
     record::{StoredReplica, encode_metadata},
     replicator::Pin,
 };
@@ -31,72 +31,11 @@ pub struct CheckpointJob {
     pub(crate) hash_seed: u64,
 }
 
-enum FoldedRow<'a> {
-    Encoded(&'a [u8]),
-    Patched(RowUpdate),
-}
-
-impl FoldedRow<'_> {
-    fn into_update(self) -> RowUpdate {
-        match self {
-            Self::Encoded(value) => fold_write(|| None, WriteKind::Put, value),
-            Self::Patched(update) => update,
-        }
-    }
-}
-
-/// Reduces the writes of one timeline after another to one row per key.
-struct WriteAccumulator<'a> {
-    /// For each key, whether it is absent from the store, and its latest row.
-    rows: HashMap<&'a [u8], (bool, FoldedRow<'a>), FixedState>,
-    sorted: Vec<(&'a [u8], (bool, FoldedRow<'a>))>,
-}
-
-impl<'a> WriteAccumulator<'a> {
-    fn new(hash_seed: u64) -> Self {
-        Self { rows: HashMap::with_hasher(FixedState::with_seed(hash_seed)), sorted: Vec::new() }
-    }
-
-    fn fold_writes(
-        &mut self,
-        timeline: TimelineId,
-        writes: impl Iterator<Item = (WriteKind, &'a [u8], &'a [u8])>,
-        checkpoint: &mut Checkpoint,
-    ) {
-        let Self { rows, sorted } = self;
-        for (kind, key, value) in writes {
-            if kind == WriteKind::Patch {
-                let (was_absent, earlier) = rows.remove(key).unzip();
-                let update = fold_write(|| earlier.map(FoldedRow::into_update), kind, value);
-                rows.insert(key, (was_absent == Some(true), FoldedRow::Patched(update)));
-            } else {
-                let (_, row) = rows.entry(key).or_insert((kind == WriteKind::Insert, FoldedRow::Encoded(&[])));
-                *row = FoldedRow::Encoded(value);
-            }
-        }
-        let row_count = rows.len();
-        // The store sorts all rows, which takes one pass if those of each timeline are in order.
-        sorted.extend(rows.drain());
-        sorted.sort_unstable_by_key(|(key, _)| *key);
-        for (key, (was_absent, row)) in sorted.drain(..) {
-            let update = row.into_update();
-            if !(was_absent && update.is_deletion()) {
-                checkpoint.rows.push((timeline, Key::from(key), update));
-            }
-        }
-        // Draining takes time in proportion to the capacity, which one hot timeline must not set for the rest.
-        if row_count > 1024 {
-            rows.shrink_to_fit();
-        }
-    }
-}
-
 /// Returns the effect of consecutive `entries` on the rows that precede the first, in order of key.
 pub fn fold_entries<'a>(entries: impl IntoIterator<Item = HistoryEntry<'a>>, hash_seed: u64) -> Vec<(Key, RowUpdate)> {
-    let mut checkpoint = Checkpoint::new(LogSequence::FIRST);
     let writes = entries.into_iter().flat_map(|entry| decode_writes(entry.data));
-    WriteAccumulator::new(hash_seed).fold_writes(TimelineId::default(), writes, &mut checkpoint);
-    checkpoint.rows.into_iter().map(|(_, key, update)| (key, update)).collect()
+    let rows = RowAccumulator::new(hash_seed).fold_writes(writes);
+    rows.into_iter().map(|(key, row)| (key.into(), row.into_update())).collect()
 }
 
 impl CheckpointJob {
@@ -115,21 +54,24 @@ impl CheckpointJob {
         let Self { mut checkpoint, runs, run_store_ids, snapshot_writes, replicas, released_pins, hash_seed, .. } =
             self;
         drop(released_pins);
-        let mut accumulator = WriteAccumulator::new(hash_seed);
-        for ((_, run), store_id) in runs.iter().zip(run_store_ids) {
-            let writes = run.payloads().flat_map(|payload| decode_writes(payload.data));
-            accumulator.fold_writes(store_id, writes, &mut checkpoint);
+        for (store_id, chunks) in snapshot_writes {
+            let rows = RowAccumulator::new(hash_seed).fold_writes(chunks.iter().flat_map(|chunk| split_writes(chunk)));
+            checkpoint.rows.extend(rows.into_iter().map(|(key, row)| (store_id, key.into(), row.into_update())));
         }
-        for (timeline, chunks) in &snapshot_writes {
-            accumulator.fold_writes(*timeline, chunks.iter().flat_map(|chunk| split_writes(chunk)), &mut checkpoint);
-        }
-        drop(accumulator);
-        drop(snapshot_writes);
         for (timeline, stored) in replicas {
             checkpoint.set_replica_metadata(timeline, Some(encode_metadata(&stored)));
         }
         let log_start = checkpoint.log_start;
-        store.apply_checkpoint(checkpoint)?;
+        let mut runs = Vec::from_iter(run_store_ids.into_iter().zip(runs.iter().map(|(_, run)| run)));
+        runs.sort_by_key(|(store_id, _)| *store_id);
+        // The store takes the rows of each run while the CPU cache still has them, and none is copied before that.
+        let mut accumulator = RowAccumulator::new(hash_seed);
+        let mut rows = runs.iter().flat_map(|&(store_id, run)| {
+            run.prefetch_entries();
+            let rows = accumulator.fold_writes(run.payloads().flat_map(|payload| decode_writes(payload.data)));
+            rows.into_iter().map(move |(key, row)| (store_id, key, row))
+        });
+        store.apply_checkpoint_after_rows(&mut rows, checkpoint)?;
         log.truncate_below(log_start);
         Ok(())
     }

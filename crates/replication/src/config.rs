@@ -35,10 +35,13 @@ pub struct Config {
     pub follower_sample_interval: Duration,
     /// The longest pause of commits for a leadership transfer, after which it is abandoned. Default 150 ms.
     pub transfer_timeout: Duration,
-    /// A checkpoint starts at 75 to 100% of this many bytes of log records. Default 80 MiB.
+    /// A checkpoint starts at 75 to 100% of this many bytes of log records. Default 320 MiB.
     pub checkpoint_bytes: usize,
+    /// A checkpoint also starts when one timeline has this many bytes of further entries, which its next leader replays
+    /// before it serves. Default 80 MiB.
+    pub checkpoint_timeline_bytes: usize,
     /// A checkpoint also starts when this many further rows of the led timelines wait for one, and all timelines are
-    /// backlogged until it can. A new leader caches those rows, which takes longer than reading small ones. Default 400,000.
+    /// backlogged until it can. A new leader caches those rows, which takes longer than reading small ones. Default 1,000,000.
     pub checkpoint_row_count: usize,
     /// A checkpoint starts this long after the first record that it covers. Default 10 s.
     pub checkpoint_interval: Duration,
@@ -58,7 +61,7 @@ pub struct Config {
     /// All timelines are backlogged above this many bytes of unsynced log records. Default 64 MiB.
     pub max_unsynced_bytes: usize,
     /// All timelines are backlogged above this many bytes of records whose checkpoint has not finished, which a restart
-    /// would replay. Default 192 MiB, minimum twice `checkpoint_bytes`.
+    /// would replay. Default 768 MiB, minimum twice `checkpoint_bytes`.
     pub max_uncheckpointed_bytes: usize,
     /// The entries kept for followers that are receiving a snapshot or catching up. A backup can keep twice as many.
     /// Default 384 MiB.
@@ -96,8 +99,9 @@ impl Config {
             deferred_batch_delay: Duration::from_millis(400),
             follower_sample_interval: Duration::from_millis(250),
             transfer_timeout: Duration::from_millis(150),
-            checkpoint_bytes: 80 << 20,
-            checkpoint_row_count: 400_000,
+            checkpoint_bytes: 320 << 20,
+            checkpoint_timeline_bytes: 80 << 20,
+            checkpoint_row_count: 1_000_000,
             checkpoint_interval: Duration::from_secs(10),
             cache_bytes: 256 << 20,
             history_bytes: 32 << 20,
@@ -106,7 +110,7 @@ impl Config {
             fragment_bytes: 512 << 10,
             max_replayed_write_count: 4096,
             max_unsynced_bytes: 64 << 20,
-            max_uncheckpointed_bytes: 192 << 20,
+            max_uncheckpointed_bytes: 768 << 20,
             max_pinned_bytes: 384 << 20,
             snapshot_chunk_bytes: 512 << 10,
             snapshot_buffer_bytes: 32 << 20,

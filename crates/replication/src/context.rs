@@ -86,6 +86,8 @@ pub(crate) struct Context {
     /// That of the latest capture for the archive. It binds the unloaded replicas too.
     pub archive_fence: Timestamp,
     pub is_stopping: bool,
+    /// Some replica has reached `checkpoint_timeline_bytes` since the last checkpoint was started.
+    pub has_long_run: bool,
     /// Leaders that have stepped down. They take reads and writes until their `LeadershipLost` has been delivered.
     pub deposed_leaders: FxHashMap<TimelineId, Box<Leader>>,
     /// One copy of each membership that a tombstone has. Some can be unused.
@@ -190,6 +192,7 @@ impl Context {
             logged_fence: Timestamp::default(),
             archive_fence: Timestamp::default(),
             is_stopping: false,
+            has_long_run: false,
             deposed_leaders: FxHashMap::default(),
             tombstone_memberships: FxHashSet::default(),
             spare_batches: Vec::new(),

@@ -48,6 +48,7 @@ pub(crate) enum Payload<'a> {
 }
 
 impl<'a> Payload<'a> {
+    #[inline]
     pub fn decode(data: &'a [u8]) -> Self {
         match data.split_first() {
             None => Self::Empty,
@@ -341,17 +342,28 @@ impl PayloadEncoder {
     }
 }
 
+#[inline]
 fn push_bytes(output: &mut Vec<u8>, bytes: &[u8]) {
-    append_encoded(output, &bytes.len());
+    match bytes.len() {
+        length @ ..0x80 => output.push(length as u8),
+        length @ ..0x4000 => output.extend_from_slice(&[length as u8 | 0x80, (length >> 7) as u8]),
+        length => append_encoded(output, &length),
+    }
     output.extend_from_slice(bytes);
 }
 
+#[inline]
 fn split_length(remaining: &mut &[u8]) -> usize {
-    let (length, rest) = postcard::take_from_bytes(remaining).expect(WELL_FORMED);
+    let (length, rest) = match *remaining {
+        [low @ ..0x80, rest @ ..] => (usize::from(*low), rest),
+        [low, high @ ..0x80, rest @ ..] => (usize::from(low & 0x7f) | usize::from(*high) << 7, rest),
+        encoded => postcard::take_from_bytes(encoded).expect(WELL_FORMED),
+    };
     *remaining = rest;
     length
 }
 
+#[inline]
 fn split_bytes<'a>(remaining: &mut &'a [u8]) -> &'a [u8] {
     let length = split_length(remaining);
     remaining.split_off(..length).expect(WELL_FORMED)

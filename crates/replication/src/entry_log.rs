@@ -28,6 +28,7 @@ const TYPICAL_ENTRY_BYTES: usize = 224;
 /// A sealed run that is mostly unused gives up its capacity beyond this.
 const MAX_SPARE_BYTES: usize = 64 << 10;
 const MIN_EXTRAPOLATED_RUN_BYTES: usize = 4 << 20;
+const MAX_PREFETCHED_RUN_BYTES: usize = 128 << 10;
 /// The number of entries between those at which a reader can start.
 const SEEK_INTERVAL: u64 = 64;
 
@@ -144,11 +145,18 @@ impl EntryRun {
         size_of::<Self>() + self.data.capacity() + self.headers.capacity() * size_of::<EntryHeader>()
     }
 
+    /// Starts to load the first entries, for a pass over all. The hardware detects such a pass only after many misses.
+    pub fn prefetch_entries(&self) {
+        prefetch_bytes(self.headers.as_ptr().cast(), size_of_val(&self.headers[..]).min(MAX_PREFETCHED_RUN_BYTES));
+        prefetch_bytes(self.data.as_ptr(), self.data.len().min(MAX_PREFETCHED_RUN_BYTES));
+    }
+
     /// Returns the offset at which the entry after `index` starts.
     fn get_end_offset(&self, index: u64) -> usize {
         ((index - self.base.index) as usize).checked_sub(1).map_or(0, |position| self.headers[position].end_offset)
     }
 
+    #[inline]
     fn get_entry(&self, index: u64) -> (u64, &[u8]) {
         let header = self.headers[(index - self.base.index - 1) as usize];
         (header.term, &self.data[self.get_end_offset(index - 1)..header.end_offset])
@@ -156,6 +164,7 @@ impl EntryRun {
 
     /// Returns the payload that starts at `index`, unless the run ends before it does. The fragments of an unfinished
     /// batch count as part of the empty entry that begins the next term.
+    #[inline]
     fn get_payload(&self, index: u64) -> Option<LoggedPayload<'_>> {
         let (term, data) = (index <= self.last_index()).then(|| self.get_entry(index))?;
         let (entry_count, offset) = decode_extent(data);

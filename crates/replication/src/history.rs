@@ -180,6 +180,7 @@ impl HistoryRun {
 
     /// Iterates over the entries that have turns. It hashes all entries.
     pub fn turn_batches(&self) -> impl Iterator<Item = TurnBatch<'_>> {
+        self.0.prefetch_entries();
         let mut state = self.0.base.clone();
         self.0.payloads().filter_map(move |payload| {
             state.apply_payload(payload);

@@ -24,6 +24,7 @@ mod entry;
 mod entry_log;
 mod export;
 mod fence_ceiling;
+mod folding;
 mod followers;
 #[cfg(test)]
 mod format_tests;

@@ -366,7 +366,7 @@ impl Config {
         check_range("replication.history_bytes", replication.history_bytes, 1 << 20..=1 << 40)?;
         check_range("replication.snapshot_bytes_per_second", replication.snapshot_bytes_per_second, 1 << 16..=1 << 40)?;
         check_range("storage.row_cache_bytes", storage.row_cache_bytes, 1 << 20..=1 << 40)?;
-        check_range("storage.checkpoint_bytes", storage.checkpoint_bytes, 1 << 16..=256 << 20)?;
+        check_range("storage.checkpoint_bytes", storage.checkpoint_bytes, 1 << 16..=1 << 30)?;
         check_range("storage.checkpoint_interval", storage.checkpoint_interval, second / 10..=hour)?;
         check_range("storage.block_cache_bytes", storage.block_cache_bytes, 1 << 20..=1 << 40)?;
         check_range("execution.background_thread_count", execution.background_thread_count, 1..=256)?;
@@ -409,8 +409,7 @@ impl Config {
         settings.replication.snapshot_bytes_per_second = self.replication.snapshot_bytes_per_second;
         settings.replication.cache_bytes = self.storage.row_cache_bytes;
         settings.replication.checkpoint_bytes = self.storage.checkpoint_bytes;
-        settings.replication.max_uncheckpointed_bytes =
-            settings.replication.max_uncheckpointed_bytes.max(self.storage.checkpoint_bytes * 12 / 5);
+        settings.replication.max_uncheckpointed_bytes = (self.storage.checkpoint_bytes * 12 / 5).max(192 << 20);
         settings.replication.checkpoint_interval = self.storage.checkpoint_interval;
         settings.transaction.background_thread_count = self.execution.background_thread_count;
         settings.transaction.max_queue_delay = self.execution.max_queue_delay;

@@ -4,9 +4,10 @@
 //! the next start recovers.
 
 use std::{
+    convert::Infallible,
     io,
     path::Path,
-    sync::{Arc, mpsc},
+    sync::{Arc, LazyLock, mpsc},
     thread::{self, JoinHandle},
     time::Instant,
 };
@@ -26,8 +27,15 @@ use crate::{
 
 /// On a saturated core, this leaves the checkpoint thread a quarter of the time, which is more than it needs.
 const CHECKPOINT_NICENESS: i32 = 5;
-/// With reads of 1 ms, this allows 30,000 a second. The threads exist only while they are used.
-const MAX_READ_THREAD_COUNT: usize = 32;
+/// With reads of 1 ms, this allows 60,000 a second. A thread ends after 10 s without a read.
+const MAX_READ_THREAD_COUNT: usize = 64;
+
+/// All shards share it, as they share the disk. Only its pool of blocking threads is used.
+static READ_POOL: LazyLock<Runtime> = LazyLock::new(|| {
+    let mut builder = Builder::new_current_thread();
+    builder.max_blocking_threads(MAX_READ_THREAD_COUNT).thread_name("store-read");
+    builder.build().expect("a runtime without drivers opens no descriptor")
+});
 
 enum StoreTask {
     ApplyCheckpoint(Box<CheckpointJob>),
@@ -40,8 +48,8 @@ pub struct DiskThreads {
     store_sender: mpsc::Sender<StoreTask>,
     pub archive: Arc<NodeArchive>,
     threads: Vec<JoinHandle<()>>,
-    /// Only its pool of blocking threads is used.
-    read_pool: Runtime,
+    /// Each running read holds a clone of the sender, so the channel closes after the last.
+    running_reads: (mpsc::Sender<Infallible>, mpsc::Receiver<Infallible>),
 }
 
 impl DiskThreads {
@@ -64,15 +72,15 @@ impl DiskThreads {
                 update_store(&path, &*store, &log_handle, record, &store_archive, tasks, inbox)
             })?,
         ];
-        let read_pool = Builder::new_current_thread()
-            .max_blocking_threads(MAX_READ_THREAD_COUNT)
-            .thread_name("store-read")
-            .build()?;
-        Ok(Self { log_sender, store_sender, archive, threads, read_pool })
+        Ok(Self { log_sender, store_sender, archive, threads, running_reads: mpsc::channel() })
     }
 
     pub fn read_store(&self, job: ReadJob, inbox: Inbox) {
-        self.read_pool.spawn_blocking(move || inbox.send_input(Input::StoreRead(job.execute())));
+        let guard = self.running_reads.0.clone();
+        READ_POOL.spawn_blocking(move || {
+            inbox.send_input(Input::StoreRead(job.execute()));
+            drop(guard);
+        });
     }
 
     // A send fails only after the thread has failed, and then the node is about to stop.
@@ -100,7 +108,8 @@ impl DiskThreads {
     /// Returns when the threads have finished their queues and closed their files.
     pub fn join(self) {
         self.archive.stop_uploads();
-        drop((self.log_sender, self.store_sender, self.read_pool));
+        drop((self.log_sender, self.store_sender, self.running_reads.0));
+        let Err(mpsc::RecvError) = self.running_reads.1.recv();
         for thread in self.threads {
             thread.join().expect("a disk thread panicked");
         }

@@ -41,6 +41,12 @@ of 9 to 18. Each ran once, without a violation. The old binary is a release buil
 | New | 1 GB | 4,000, 4,012 | 72, 39, 32 ms | 58 of 60,786 |
 | New | 2.7 GB | 10,000, 10,014 | 28, 25, 18 ms | 14 of 188,877 |
 
+## Several shards
+
+Each shard had its own 32 read threads, and now the node has 64. Any voluntary context switch in a read made the store cold, also a wait for a lock, of which the read
+threads then caused more: on tmpfs, 2 to 20% of the misses went to them. A read now counts if the thread's count of block reads has risen, or if it slept and took 500 µs,
+since network file systems count no blocks. Both changes and that figure come from commit 49b502cf. Their gain is unmeasured.
+
 ## Next steps
 
 - Unmeasured: the cost for cached rows, unrelated calls without cold reads and during a repair, and a real slow disk.

@@ -518,6 +518,8 @@ impl Replica {
             };
             raft_log.applied = raft_log.store.applied.index;
             context.counters.entries_applied_total += 1;
+            context.has_long_run |=
+                raft_log.store.open_run().get_data_bytes() >= context.config.checkpoint_timeline_bytes;
             self.mark_dirty(context);
             if has_new_membership {
                 self.adopt_membership(context);

@@ -252,7 +252,10 @@ impl Timelines for Replicator {
         let leaders: List<_> =
             replicas.iter().filter_map(|(replica, row)| Some((replica.leader.as_deref()?, &row.key))).collect();
         leaders.iter().for_each(|(leader, _)| prefetch_value(*leader));
-        let lookups: List<_> = leaders.iter().map(|(leader, key)| (&leader.rows, leader.rows.hash_key(key))).collect();
+        let lookups: List<_> = leaders
+            .iter()
+            .filter_map(|(leader, key)| Some((&leader.rows, leader.rows.prefetch_bucket(key)?)))
+            .collect();
         let slots: List<_> =
             lookups.iter().filter_map(|&(cache, hash)| Some((cache, cache.prefetch_slot(hash)?))).collect();
         slots.iter().for_each(|&(cache, index)| cache.prefetch_row(index));

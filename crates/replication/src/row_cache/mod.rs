@@ -3,10 +3,12 @@
 //! # Invariants
 //! - A cached row is the latest, whether or not its entry is committed. The cache is dropped with the leadership.
 //! - A row whose last write is after `checkpointed_index` stays cached. Every other row equals the stored one.
+//! - Once there are [`CommitRows`], they alone have the rows of their key spaces. Slots with such keys are outdated.
 //! - The row of [`KeySpace::ClassCount`] stays cached once it has been read, because surveys read it for all vats in one step.
 //!
 //! Eviction is the CLOCK algorithm. Insertions advance the hand, so there is never a long sweep.
 
+mod commit_rows;
 mod gaps;
 mod overlay;
 mod slots;
@@ -15,13 +17,16 @@ mod tests;
 
 use std::{collections::BTreeSet, mem, ops::ControlFlow};
 
-use indexmap::map::{Entry, RawEntryApiV1};
 use smallvec::SmallVec;
-use vatline_model::{Key, KeyRange, KeySpace, Row, RowUpdate, Scan, ScanPage, TimelineId, prefetch::prefetch_bytes};
+use vatline_model::{Key, KeyRange, KeySpace, Row, RowUpdate, Scan, ScanPage, TimelineId};
 use vatline_storage::{RowReader, StorageError};
 
-use self::gaps::{Gaps, RowVisitor};
 pub(crate) use self::overlay::visit_overlaid_rows;
+use self::{
+    commit_rows::CommitRows,
+    gaps::{Gaps, RowVisitor},
+    slots::{KeyHash, SlotPosition},
+};
 use crate::entry::{WriteBatch, WriteKind, fold_write};
 
 /// The memory that a cached row takes beside its key and its columns.
@@ -73,8 +78,9 @@ pub(crate) struct RowCache {
     /// See [`crate::record::RowSlot::get_store_id`].
     pub store_id: TimelineId,
     slots: slots::SlotTable<Slot>,
-    /// The indexes of a shard and of a slot in it.
-    clock_hand: (usize, usize),
+    /// Present from the first scan that has returned all of them, with which the upper layers start a leadership.
+    commit_rows: Option<CommitRows>,
+    clock_hand: SlotPosition,
     /// Since the last sweep.
     insertion_count: usize,
     byte_count: usize,
@@ -109,6 +115,7 @@ impl RowCache {
             checkpointed_index,
             store_id,
             slots: slots::SlotTable::new(hash_seed),
+            commit_rows: None,
             clock_hand: (0, 0),
             insertion_count: 0,
             byte_count: 0,
@@ -124,24 +131,26 @@ impl RowCache {
         self.byte_count
     }
 
-    pub fn hash_key(&self, key: &Key) -> u64 {
-        self.slots.hash_key(key)
-    }
-
-    /// Starts to load the slot that probably has the key of `hash`, and returns its position.
+    /// The first of three steps that load a row into the CPU cache. Returns `None` if no further step is needed.
     #[inline]
-    pub fn prefetch_slot(&self, hash: u64) -> Option<(usize, usize)> {
-        let shard_index = self.slots.get_shard_index(hash);
-        let slot_index = self.slots.shards[shard_index].raw_entry_v1().index_from_hash(hash, |key| {
-            prefetch_bytes(std::ptr::from_ref(key).cast(), size_of::<(Key, Slot)>());
-            true
-        })?;
-        Some((shard_index, slot_index))
+    pub fn prefetch_bucket(&self, key: &Key) -> Option<KeyHash> {
+        if let Some(commit_rows) = self.commit_rows.as_ref().filter(|_| CommitRows::covers_key(key)) {
+            commit_rows.prefetch_ends();
+            return None;
+        }
+        let hash = self.slots.hash_key(key);
+        self.slots.prefetch_bucket(hash);
+        Some(hash)
     }
 
     #[inline]
-    pub fn prefetch_row(&self, (shard_index, slot_index): (usize, usize)) {
-        if let RowUpdate::Put(row) = &self.slots.shards[shard_index][slot_index].content {
+    pub fn prefetch_slot(&self, hash: KeyHash) -> Option<SlotPosition> {
+        self.slots.prefetch_slot(hash)
+    }
+
+    #[inline]
+    pub fn prefetch_row(&self, position: SlotPosition) {
+        if let RowUpdate::Put(row) = &self.slots.get_slot(position).content {
             row.prefetch();
         }
     }
@@ -154,7 +163,13 @@ impl RowCache {
         account: &mut CacheAccount,
         key: &Key,
     ) -> Option<Row> {
-        if let Some(slot) = self.slots.get_shard_mut(key).get_mut(key) {
+        if let Some(commit_rows) = self.commit_rows.as_ref().filter(|_| CommitRows::covers_key(key)) {
+            account.hit_count += 1;
+            return Some(commit_rows.read_row(key));
+        }
+        let hash = self.slots.hash_key(key);
+        if let Some(position) = self.slots.find_slot(hash, key) {
+            let slot = self.slots.get_slot_mut(position);
             account.hit_count += 1;
             slot.is_referenced = true;
             let old_bytes = match &slot.content {
@@ -179,9 +194,11 @@ impl RowCache {
         self.record_insertion(account);
         let content = RowUpdate::Put(row.clone());
         self.adjust_byte_count(account, 0, get_slot_bytes(key, &content));
-        self.slots
-            .get_shard_mut(key)
-            .insert(key.clone(), Slot { content, written_index: 0, write_position: 0, is_referenced: true });
+        self.slots.insert_slot(
+            hash,
+            key.clone(),
+            Slot { content, written_index: 0, write_position: 0, is_referenced: true },
+        );
         Some(row)
     }
 
@@ -195,6 +212,9 @@ impl RowCache {
         row: Row,
         is_known_absent: bool,
     ) {
+        if let Some(commit_rows) = self.commit_rows.as_mut().filter(|_| CommitRows::covers_key(&key)) {
+            return commit_rows.write_row((index, batch), key, row);
+        }
         let (batch_row, byte_count) = (row.clone(), row.get_byte_count());
         let old_index = self.put_slot(account, index, &key, RowUpdate::Put(row), |old_slot| match old_slot {
             Some(slot) if slot.written_index == index => {
@@ -236,7 +256,7 @@ impl RowCache {
     /// Overlays a write of the entry at `index`, for a new leader. It reads no stored row.
     pub fn replay_write(&mut self, account: &mut CacheAccount, index: u64, kind: WriteKind, key: &[u8], value: &[u8]) {
         let key = Key::from(key);
-        let content = fold_write(|| self.slots.get_shard(&key).get(&key).map(|slot| slot.content.clone()), kind, value);
+        let content = fold_write(|| self.slots.get(&key).map(|slot| slot.content.clone()), kind, value);
         self.put_slot(account, index, &key, content, |_| 0);
     }
 
@@ -254,17 +274,18 @@ impl RowCache {
             self.gaps.record_write(key);
         }
         let mut slot = Slot { is_referenced: is_live, content, written_index, write_position: 0 };
-        let (old_bytes, old_index) = match self.slots.get_shard_mut(key).entry(key.clone()) {
-            Entry::Occupied(entry) => {
-                let old_slot = entry.into_mut();
+        let hash = self.slots.hash_key(key);
+        let (old_bytes, old_index) = match self.slots.find_slot(hash, key) {
+            Some(position) => {
+                let old_slot = self.slots.get_slot_mut(position);
                 let old = (get_slot_bytes(key, &old_slot.content), old_slot.written_index);
                 slot.write_position = get_write_position(Some(old_slot));
                 *old_slot = slot;
                 old
             }
-            Entry::Vacant(entry) => {
+            None => {
                 slot.write_position = get_write_position(None);
-                entry.insert(slot);
+                self.slots.insert_slot(hash, key.clone(), slot);
                 self.record_insertion(account);
                 (0, 0)
             }
@@ -307,13 +328,11 @@ impl RowCache {
         let mut remaining_count = slot_count.min(self.slots.get_unsharded_len());
         // The second bound ends the sweep of an empty table.
         for _ in 0..2 * remaining_count {
-            let (shard_index, slot_index) = self.clock_hand;
-            let shard = &mut self.slots.shards[shard_index];
-            let Some((key, slot)) = shard.get_index_mut(slot_index) else {
-                if shard.len() < shard.capacity() / 4 && account.byte_count > account.max_bytes {
-                    shard.shrink_to(2 * shard.len());
+            let Some((key, slot)) = self.slots.get_entry_mut(self.clock_hand) else {
+                if account.byte_count > account.max_bytes {
+                    self.slots.shrink_shard(self.clock_hand.0);
                 }
-                self.clock_hand = ((shard_index + 1) % self.slots.shards.len(), 0);
+                self.clock_hand = self.slots.get_next_shard_start(self.clock_hand);
                 continue;
             };
             if remaining_count == 0 {
@@ -324,7 +343,7 @@ impl RowCache {
                 && (slot.content.is_deletion() || account.byte_count > account.max_bytes)
                 && !key.is_in(KeySpace::ClassCount);
             if is_evictable && !mem::take(&mut slot.is_referenced) {
-                let (key, slot) = shard.swap_remove_index(slot_index).expect("the hand is at a slot");
+                let (key, slot) = self.slots.remove_slot(self.clock_hand);
                 self.adjust_byte_count(account, get_slot_bytes(&key, &slot.content), 0);
                 if self.scanned_spaces.contains(&get_space(&key)) {
                     self.ordered_keys.remove(&key);
@@ -340,10 +359,57 @@ impl RowCache {
         if scan.range.is_empty() || scan.limit == 0 {
             return Ok(page);
         }
-        match self.visit_rows(store, scan, usize::MAX, &mut |key, row| page.push_row(key, row, scan.limit, max_bytes)) {
-            None => Ok(page),
-            Some(range) => Err(Box::new(Scan { range, limit: scan.limit - page.rows.len() as u32, ..*scan })),
+        let commit_range = CommitRows::get_key_range();
+        let mut push_row = |key, row| page.push_row(key, row, scan.limit, max_bytes);
+        let remaining_range = match &self.commit_rows {
+            Some(commit_rows) if scan.range.start < commit_range.end && commit_range.start < scan.range.end => {
+                let rows = commit_rows.list_rows(&scan.range);
+                self.visit_around_commit_rows(store, scan, rows, &mut push_row)
+            }
+            _ => self.visit_rows(store, scan, usize::MAX, &mut push_row),
+        };
+        if let Some(range) = remaining_range {
+            return Err(Box::new(Scan { range, limit: scan.limit - page.rows.len() as u32, ..*scan }));
         }
+        if !page.is_full && scan.range.start <= commit_range.start && commit_range.end <= scan.range.end {
+            self.commit_rows.get_or_insert_with(|| CommitRows::new(&page.rows));
+        }
+        Ok(page)
+    }
+
+    /// Like [`Self::visit_rows`], with the ascending `commit_rows` instead of the slots and stored rows of their key spaces.
+    fn visit_around_commit_rows(
+        &mut self,
+        store: &dyn RowReader,
+        scan: &Scan,
+        mut commit_rows: Vec<(Key, Row)>,
+        visit: RowVisitor,
+    ) -> Option<KeyRange> {
+        let (commit_range, KeyRange { start, end }) = (CommitRows::get_key_range(), scan.range.clone());
+        let mut ranges = [KeyRange { start, end: commit_range.start }, KeyRange { start: commit_range.end, end }];
+        if scan.is_reverse {
+            ranges.reverse();
+            commit_rows.reverse();
+        }
+        for range in ranges {
+            let mut flow = ControlFlow::Continue(());
+            let mut visit_row = |key, row| {
+                flow = visit(key, row);
+                flow
+            };
+            if !range.is_empty()
+                && let Some(remaining) = self.visit_rows(store, &Scan { range, ..*scan }, usize::MAX, &mut visit_row)
+            {
+                return Some(match scan.is_reverse {
+                    true => KeyRange { start: scan.range.start.clone(), ..remaining },
+                    false => KeyRange { end: scan.range.end.clone(), ..remaining },
+                });
+            }
+            if flow.is_break() || commit_rows.drain(..).try_for_each(|(key, row)| visit(key, row)).is_break() {
+                break;
+            }
+        }
+        None
     }
 
     /// Passes the live rows of the range of `scan` to `visit`. It stops after `max_row_count` rows, live or deleted. It also
@@ -363,7 +429,7 @@ impl RowCache {
             }
             let mut keys = self.ordered_keys.range::<Key, _>(&range.start..&range.end);
             let keys = std::iter::from_fn(|| if scan.is_reverse { keys.next_back() } else { keys.next() });
-            let updates = keys.map(|key| (key, &self.slots.get_shard(key)[key].content));
+            let updates = keys.map(|key| (key, &self.slots.get(key).expect("an indexed key has a slot").content));
             let mut last_key = None;
             let result = visit_overlaid_rows((store, self.store_id), range, scan.is_reverse, updates, |key, row| {
                 (max_row_count, last_key) = (max_row_count.saturating_sub(1), Some(key.clone()));
@@ -393,8 +459,7 @@ impl RowCache {
         }
         let new_spaces = &self.scanned_spaces[indexed_count..];
         if !new_spaces.is_empty() {
-            let written =
-                self.slots.shards.iter().flatten().filter(|(_, slot)| slot.written_index > 0).map(|(key, _)| key);
+            let written = self.slots.iter().filter(|(_, slot)| slot.written_index > 0).map(|(key, _)| key);
             self.ordered_keys.extend(written.filter(|key| new_spaces.contains(&get_space(key))).cloned());
         }
     }

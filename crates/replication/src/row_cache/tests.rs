@@ -148,3 +148,70 @@ fn a_new_leader_reads_a_patched_row_only_when_it_is_used() {
     fixture.check_scan(0, 2, 1, false);
     assert_eq!(fixture.cache.read_row(|| &fixture.store, &mut fixture.account, &key), Some(new_row));
 }
+
+#[test]
+fn commit_rows_match_the_logged_writes_and_take_no_slots() {
+    let spaces = [KeySpace::TurnEpoch, KeySpace::Prepared, KeySpace::Acceptor, KeySpace::Channel];
+    for seed in 0..60 {
+        let (mut fixture, mut rng) = (Fixture::new(), SmallRng::seed_from_u64(seed));
+        let draw_key =
+            |rng: &mut SmallRng| Key::new(spaces[rng.random_range(0..4)]).with_suffix(&[rng.random_range(0..6)]);
+        let (mut batch, mut entries, mut slot_count) = (WriteBatch::default(), Vec::new(), None);
+        let Fixture { cache, account, store, expected_rows, last_index } = &mut fixture;
+        for step in 0..600_u32 {
+            if step == 200 {
+                let range = KeyRange { start: Key::new(KeySpace::Prepared), end: Key::new(KeySpace::Timer) };
+                cache.scan_page(store, &Scan::forward(range, u32::MAX), usize::MAX).unwrap();
+            }
+            let key = draw_key(&mut rng);
+            match rng.random_range(0..20) {
+                0..3 => {
+                    let mut entry = Vec::new();
+                    batch.encode_and_clear(&mut entry);
+                    entries.push(entry);
+                    *last_index += 1;
+                }
+                3 => {
+                    let writes = entries.iter().flat_map(|entry| crate::entry::decode_writes(entry));
+                    for (key, row) in crate::folding::RowAccumulator::new(seed).fold_writes(writes) {
+                        let row = row.into_update().into_row(|| store.get_row(TimelineId(1), &key.into()));
+                        store.rows.insert(key.into(), row.unwrap());
+                    }
+                    (cache.checkpointed_index, entries) = (*last_index, Vec::new());
+                    if batch.get_write_count() == 0 {
+                        let is_live = |(_, row): &(&Key, &Row)| !row.is_empty();
+                        assert!(
+                            store.rows.iter().filter(is_live).eq(expected_rows.iter().filter(is_live)),
+                            "seed={seed}"
+                        );
+                    }
+                }
+                4..7 => {
+                    let (end, limit) = (draw_key(&mut rng), 1 << rng.random_range(0..6));
+                    let scan = Scan { range: KeyRange { start: key, end }, limit, is_reverse: rng.random() };
+                    let rows = expected_rows.iter().filter(|(key, row)| scan.range.contains(key) && !row.is_empty());
+                    let mut expected = Vec::from_iter(rows.map(|(key, row)| (key.clone(), row.clone())));
+                    if scan.is_reverse {
+                        expected.reverse();
+                    }
+                    expected.truncate(limit as usize);
+                    assert_eq!(cache.scan_page(store, &scan, usize::MAX).unwrap().rows, expected, "seed={seed}");
+                }
+                7..10 => {
+                    let expected = expected_rows.get(&key).cloned().unwrap_or_default();
+                    assert_eq!(cache.read_row(|| store, account, &key), Some(expected), "seed={seed}");
+                }
+                _ => {
+                    let row = if rng.random() { Row::from_value(&step.to_le_bytes()) } else { Row::default() };
+                    expected_rows.insert(key.clone(), row.clone());
+                    cache.write_row(store, account, (*last_index + 1, &mut batch), key, row, false);
+                }
+            }
+            if cache.commit_rows.is_some() {
+                let new_count = cache.slots.iter().filter(|(key, _)| CommitRows::covers_key(key)).count();
+                assert!(slot_count.replace(new_count).is_none_or(|old_count| new_count <= old_count));
+            }
+        }
+        assert!(slot_count.is_some(), "no scan of seed={seed} has covered the commit rows");
+    }
+}

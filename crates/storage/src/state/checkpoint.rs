@@ -7,6 +7,39 @@ use vatline_model::{Key, Row, RowUpdate, TimelineId};
 
 use crate::LogSequence;
 
+/// A new row that need not be copied out of the log entry that has it.
+pub enum FoldedRow<'a> {
+    /// A well-formed row. An empty one deletes.
+    Encoded(&'a [u8]),
+    Decoded(RowUpdate),
+}
+
+/// Rows in strictly ascending order of timeline and key.
+pub type SortedRows<'a, 'b> = &'b mut dyn Iterator<Item = (TimelineId, &'a [u8], FoldedRow<'a>)>;
+
+impl Default for FoldedRow<'_> {
+    fn default() -> Self {
+        Self::Encoded(&[])
+    }
+}
+
+impl FoldedRow<'_> {
+    #[inline]
+    pub fn is_deletion(&self) -> bool {
+        match self {
+            Self::Encoded(encoded) => encoded.is_empty(),
+            Self::Decoded(update) => update.is_deletion(),
+        }
+    }
+
+    pub fn into_update(self) -> RowUpdate {
+        match self {
+            Self::Encoded(encoded) => RowUpdate::Put(Row::decode(encoded).expect("a logged row is well-formed")),
+            Self::Decoded(update) => update,
+        }
+    }
+}
+
 /// Wipes take effect first, whatever the order of the calls. Several writes to one key take effect in order.
 /// Rows may come in any order, because the store sorts them on the checkpoint thread.
 #[derive(Clone, Debug, PartialEq, Eq)]

@@ -9,7 +9,7 @@ use std::ops::ControlFlow;
 use bytes::Bytes;
 use vatline_model::{Key, KeyRange, Row, Scan, ScanPage, TimelineId};
 
-pub use checkpoint::Checkpoint;
+pub use checkpoint::{Checkpoint, FoldedRow, SortedRows};
 pub(crate) use lsm::{LsmStore, list_unknown_files};
 pub use memory::MemoryStore;
 
@@ -75,4 +75,10 @@ pub trait StateStore: StateReader {
 
     /// Applies `checkpoint` atomically. Readers can see it before the call returns; it is durable when it returns.
     fn apply_checkpoint(&self, checkpoint: Checkpoint) -> Result<(), StorageError>;
+
+    /// Like [`Self::apply_checkpoint`], as if `checkpoint.rows` started with `rows`.
+    fn apply_checkpoint_after_rows(&self, rows: SortedRows, mut checkpoint: Checkpoint) -> Result<(), StorageError> {
+        checkpoint.rows.splice(..0, rows.map(|(timeline, key, row)| (timeline, key.into(), row.into_update())));
+        self.apply_checkpoint(checkpoint)
+    }
 }

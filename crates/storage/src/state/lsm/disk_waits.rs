@@ -13,6 +13,8 @@ const COLD_TIME_FACTOR: u32 = 1000;
 const MAX_COLD_TIME: Duration = Duration::from_secs(30);
 /// No disk answers sooner.
 const MIN_WAIT_TIME: Duration = Duration::from_micros(20);
+/// A network file system counts no blocks, so a read that sleeps and takes this long has also waited. Waits for locks are shorter.
+const MIN_REMOTE_WAIT_TIME: Duration = Duration::from_micros(500);
 
 pub(super) struct DiskWaits {
     origin: Instant,
@@ -33,10 +35,11 @@ impl DiskWaits {
     }
 
     pub fn measure_read<T>(&self, read: impl FnOnce() -> T) -> T {
-        let (sleep_count, started_at) = (count_thread_sleeps(), Instant::now());
+        let (usage, started_at) = (ThreadUsage::read(), Instant::now());
         let result = read();
         let duration = started_at.elapsed();
-        if duration >= MIN_WAIT_TIME && (sleep_count.is_none() || count_thread_sleeps() != sleep_count) {
+        let has_waited = |earlier| ThreadUsage::read().is_some_and(|usage| usage.has_waited_since(earlier, duration));
+        if duration >= MIN_WAIT_TIME && usage.is_none_or(has_waited) {
             let cold_until = self.origin.elapsed() + (duration * COLD_TIME_FACTOR).min(MAX_COLD_TIME);
             self.cold_until.fetch_max(cold_until.as_micros() as u64, Ordering::Relaxed);
         }
@@ -44,21 +47,45 @@ impl DiskWaits {
     }
 }
 
-/// Tells a wait from a long scan and from a preemption.
-#[cfg(target_os = "linux")]
-fn count_thread_sleeps() -> Option<std::ffi::c_long> {
-    use nix::sys::resource::{UsageWho, getrusage};
-    getrusage(UsageWho::RUSAGE_THREAD).ok().map(|usage| usage.voluntary_context_switches())
+/// What the calling thread has done since its start.
+#[derive(Clone, Copy, Default)]
+struct ThreadUsage {
+    block_read_count: std::ffi::c_long,
+    sleep_count: std::ffi::c_long,
 }
 
-#[cfg(not(target_os = "linux"))]
-fn count_thread_sleeps() -> Option<std::ffi::c_long> {
-    None
+impl ThreadUsage {
+    #[cfg(target_os = "linux")]
+    fn read() -> Option<Self> {
+        use nix::sys::resource::{UsageWho, getrusage};
+        let usage = getrusage(UsageWho::RUSAGE_THREAD).ok()?;
+        Some(Self { block_read_count: usage.block_reads(), sleep_count: usage.voluntary_context_switches() })
+    }
+
+    #[cfg(not(target_os = "linux"))]
+    fn read() -> Option<Self> {
+        None
+    }
+
+    /// Tells a wait for the disk from a long scan, a preemption and a wait for a lock.
+    fn has_waited_since(self, earlier: Self, duration: Duration) -> bool {
+        self.block_read_count != earlier.block_read_count
+            || (self.sleep_count != earlier.sleep_count && duration >= MIN_REMOTE_WAIT_TIME)
+    }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn short_sleep_is_a_wait_for_the_disk_only_with_a_block_read() {
+        let has_waited = |(block_read_count, sleep_count, duration_us)| {
+            ThreadUsage { block_read_count, sleep_count }
+                .has_waited_since(ThreadUsage::default(), Duration::from_micros(duration_us))
+        };
+        assert_eq!([(0, 1, 50), (8, 1, 50), (0, 1, 1000), (0, 0, 1000)].map(has_waited), [false, true, true, false]);
+    }
 
     #[test]
     fn store_is_cold_for_a_limited_time_after_a_read_has_slept() {

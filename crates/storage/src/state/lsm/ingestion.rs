@@ -3,17 +3,18 @@
 use std::path::Path;
 
 use lsm_tree::{AnyTree, Slice};
-use vatline_model::Row;
+use vatline_model::{Row, RowUpdate};
 
 use super::{damage::convert_error, keys, view::View, write_back::WriteBack};
-use crate::{Checkpoint, RowReader, StorageError};
+use crate::{Checkpoint, FoldedRow, RowReader, SortedRows, StorageError};
 
 /// Writes and syncs the tables, and then adds them all to `tree` with one atomic and durable change of its manifest.
-/// `stored` is the state that `checkpoint` changes.
+/// `stored` is the state that `sorted_rows` and then `checkpoint` change.
 pub(super) fn ingest_checkpoint(
     tree: &AnyTree,
     directory: &Path,
     stored: &View,
+    sorted_rows: SortedRows,
     mut checkpoint: Checkpoint,
 ) -> Result<(), StorageError> {
     let wrap_error = |error| convert_error("write a checkpoint to", directory)(error);
@@ -38,9 +39,16 @@ pub(super) fn ingest_checkpoint(
     let mut wiped_keys =
         checkpoint.wiped_timelines.iter().flat_map(|&timeline| stored.list_row_keys(timeline)).peekable();
     checkpoint.rows.sort_by(|left, right| (left.0, &*left.1).cmp(&(right.0, &*right.1)));
-    let mut rows = checkpoint.rows.into_iter().peekable();
-    while let Some((timeline, row_key, update)) = rows.next() {
-        let key = Slice::new(&keys::encode_row_key(timeline, &row_key));
+    let later_rows = checkpoint.rows.iter_mut().map(|(timeline, key, update)| {
+        (*timeline, &**key, FoldedRow::Decoded(std::mem::replace(update, RowUpdate::Put(Row::default()))))
+    });
+    let (mut sorted_rows, mut later_rows) = (sorted_rows.peekable(), later_rows.peekable());
+    loop {
+        let is_first = |row: &(_, &[u8], _)| later_rows.peek().is_none_or(|later| (row.0, row.1) <= (later.0, later.1));
+        let Some((timeline, row_key, mut row)) = sorted_rows.next_if(is_first).or_else(|| later_rows.next()) else {
+            break;
+        };
+        let key = Slice::new(&keys::encode_row_key(timeline, row_key));
         while let Some(wiped_key) =
             wiped_keys.next_if(|next| !next.as_ref().is_ok_and(|next| *next > key)).transpose().map_err(wrap_error)?
         {
@@ -48,14 +56,20 @@ pub(super) fn ingest_checkpoint(
                 write_entry(wiped_key, None).map_err(wrap_error)?;
             }
         }
-        let mut row = update.into_row(|| match checkpoint.wiped_timelines.contains(&timeline) {
-            true => Ok(Row::default()),
-            false => stored.get_row(timeline, &row_key),
-        })?;
-        while let Some((_, _, later_update)) = rows.next_if(|next| next.0 == timeline && next.1 == row_key) {
-            row = later_update.into_row(|| Ok::<_, StorageError>(row))?;
+        let decode_row = |row: FoldedRow| {
+            row.into_update().into_row(|| match checkpoint.wiped_timelines.contains(&timeline) {
+                true => Ok(Row::default()),
+                false => stored.get_row(timeline, &row_key.into()),
+            })
+        };
+        while let Some((.., later_row)) = later_rows.next_if(|later| (later.0, later.1) == (timeline, row_key)) {
+            row = FoldedRow::Decoded(RowUpdate::Put(later_row.into_update().into_row(|| decode_row(row))?));
         }
-        write_entry(key, (!row.is_empty()).then(|| row.to_bytes()).as_deref()).map_err(wrap_error)?;
+        let write_value = |value: &[u8]| write_entry(key, (!value.is_empty()).then_some(value)).map_err(wrap_error);
+        match row {
+            FoldedRow::Encoded(value) => write_value(value)?,
+            row => write_value(&decode_row(row)?.to_bytes())?,
+        }
     }
     wiped_keys.try_for_each(|wiped_key| write_entry(wiped_key?, None)).map_err(wrap_error)?;
     ingestion.finish().map_err(wrap_error)

@@ -42,7 +42,7 @@ use self::{
     damage::convert_error, deletion::HeldTables, disk_waits::DiskWaits, tables::CacheOnlyTables, view::View,
     write_back::ThrottleFactory,
 };
-use crate::{Checkpoint, LogSequence, RowReader, StateReader, StateStore, StorageError, files};
+use crate::{Checkpoint, LogSequence, RowReader, SortedRows, StateReader, StateStore, StorageError, files};
 
 const DATA_BLOCK_BYTES: u32 = 2048;
 /// The number of uncompacted checkpoints that starts a compaction. The library's own threshold counts tables, of which
@@ -205,6 +205,10 @@ impl StateStore for LsmStore {
     }
 
     fn apply_checkpoint(&self, checkpoint: Checkpoint) -> Result<(), StorageError> {
+        self.apply_checkpoint_after_rows(&mut std::iter::empty(), checkpoint)
+    }
+
+    fn apply_checkpoint_after_rows(&self, rows: SortedRows, checkpoint: Checkpoint) -> Result<(), StorageError> {
         let shared = &*self.shared;
         let mut has_failed = self.has_failed.lock().expect(NOT_POISONED);
         if mem::replace(&mut *has_failed, true) {
@@ -217,7 +221,7 @@ impl StateStore for LsmStore {
             shared.compact_tables()?;
         }
         let stored = self.shared.lock_view().clone();
-        ingestion::ingest_checkpoint(&shared.tree, &shared.directory, &stored, checkpoint)?;
+        ingestion::ingest_checkpoint(&shared.tree, &shared.directory, &stored, rows, checkpoint)?;
         shared.publish_view()?;
         shared.is_compaction_urgent.store(shared.tree.l0_run_count() >= URGENT_RUN_COUNT, Ordering::Relaxed);
         if (shared.tree.l0_run_count() >= COMPACTION_RUN_COUNT || shared.has_many_tombstones())
