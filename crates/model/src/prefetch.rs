@@ -23,6 +23,13 @@ pub fn prefetch_value<T>(value: &T) {
     prefetch_bytes(std::ptr::from_ref(value).cast(), size_of::<T>());
 }
 
+/// Starts to load the fields of one `repr(C)` struct from `first` through `last`.
+#[inline]
+pub fn prefetch_fields<First, Last>(first: &First, last: &Last) {
+    let start = std::ptr::from_ref(first).cast::<u8>();
+    prefetch_bytes(start, std::ptr::from_ref(last).addr() + size_of::<Last>() - start.addr());
+}
+
 /// Starts to load the first item of `queue`, and the memory after its last, where the next is usually stored.
 #[inline]
 pub fn prefetch_queue_ends<T>(queue: &VecDeque<T>) {

@@ -162,6 +162,28 @@ impl Row {
             .filter(|(_, left, right)| left.map(std::ptr::from_ref) != right.map(std::ptr::from_ref) && left != right)
     }
 
+    /// Returns `(name, value here, value in other)` if one value is all that differs, and neither row is segmented. It takes
+    /// a fifth of the time of [`Self::iter_differences`].
+    pub fn find_single_difference<'a>(&'a self, other: &'a Self) -> Option<(&'a [u8], &'a [u8], &'a [u8])> {
+        let (Representation::Contiguous(left), Representation::Contiguous(right)) = (&self.0, &other.0) else {
+            return None;
+        };
+        let words = left.as_chunks::<8>().0.iter().zip(right.as_chunks::<8>().0);
+        let word_bytes = 8 * words.take_while(|(left, right)| left == right).count();
+        let bytes = left[word_bytes..].iter().zip(&right[word_bytes..]);
+        let common_bytes = word_bytes + bytes.take_while(|(left, right)| left == right).count();
+        let mut left_tail = &left[..];
+        loop {
+            let offset = left.len() - left_tail.len();
+            let (name, value) = split_column(&mut left_tail)?;
+            if left.len() - left_tail.len() > common_bytes {
+                let mut right_tail = &right[offset..];
+                let (other_name, other_value) = split_column(&mut right_tail)?;
+                return (name == other_name && left_tail == right_tail).then_some((name, value, other_value));
+            }
+        }
+    }
+
     pub fn get_column(&self, name: &[u8]) -> Option<&[u8]> {
         let mut remaining: &[u8] = match &self.0 {
             Representation::Contiguous(encoded) => encoded,
@@ -433,6 +455,12 @@ mod tests {
                 }
                 prop_assert_eq!(row.get_byte_count(), row.to_bytes().len());
                 prop_assert_eq!(row.is_empty(), row.get_byte_count() == 0);
+                let differences: Vec<_> = old_row.iter_differences(&row).collect();
+                match (old_row.find_single_difference(&row), &differences[..]) {
+                    (Some((name, old, new)), _) => prop_assert_eq!(differences, [(name, Some(old), Some(new))]),
+                    (None, [(_, Some(_), Some(_))]) => prop_assert!(row.segments().len() + old_row.segments().len() > 2),
+                    (None, _) => {}
+                }
                 prop_assert_eq!(row == old_row, row.to_bytes() == old_row.to_bytes());
                 for value in expected.values().flatten() {
                     prop_assert_eq!(Row::from_value(value), Row::default().with_changes([(&[][..], Some(&value[..]))]));

@@ -16,6 +16,7 @@ use vatline_model::{
     },
     client::{Request, Response, ResponseBody},
     decode_test_format, encode_test_format,
+    prefetch::PREFETCH_GROUP_SIZE,
 };
 use vatline_replication::{ArchiveCapture, ArchiveCursor, BackupReply, ExportJob, Replicator};
 use vatline_storage::{DiskCondition, LogSequence};
@@ -663,7 +664,12 @@ impl Node {
     }
 
     fn deliver_timeline_events(&mut self, now: Now) {
-        while let Some(event) = self.replicator.poll_event() {
+        for event_count in 0_usize.. {
+            if event_count.is_multiple_of(PREFETCH_GROUP_SIZE) && self.replicator.pending_events().nth(1).is_some() {
+                let events = self.replicator.pending_events().take(PREFETCH_GROUP_SIZE);
+                self.transactions.prefetch_commits(events.map(TimelineEvent::get_timeline));
+            }
+            let Some(event) = self.replicator.poll_event() else { return };
             if !matches!(event, TimelineEvent::Committed { .. } | TimelineEvent::Confirmed { .. }) {
                 tracing::debug!(?event, "leadership changed");
             }

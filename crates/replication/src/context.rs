@@ -19,6 +19,7 @@ use vatline_storage::{LogSequence, RowReader, StateStore};
 use crate::{
     Config, GroupMember, Membership, ReplicaId,
     conflicts::Conflicts,
+    deferred_batches::DeferredBatches,
     entry::WriteBatch,
     fence_ceiling::FenceCeiling,
     followers::Followers,
@@ -115,10 +116,9 @@ pub(crate) struct AppendSummary<'a> {
 pub(crate) struct Queues {
     /// Leaders whose open batch is proposed at the next flush.
     pub immediate_batches: Vec<TimelineId>,
-    /// The deadline, timeline and entry index of each deferred batch, in order of deadline.
-    pub deferred_batches: VecDeque<(Duration, TimelineId, u64)>,
-    /// Entries that a leader has appended, with the record that makes each durable.
-    pub unsynced_proposals: VecDeque<(LogSequence, TimelineId, LogPosition)>,
+    pub deferred_batches: DeferredBatches,
+    /// Entries whose leader waits for its own sync, with the record that makes each durable, in no order.
+    pub unsynced_proposals: Vec<(LogSequence, TimelineId, LogPosition)>,
     /// Leaders whose requested fence is sent at the next flush.
     pub confirming_leaders: Vec<TimelineId>,
     /// Leaders whose requested fence is above the durable ceiling.

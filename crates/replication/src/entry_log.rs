@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 use vatline_model::{
     Timestamp,
     admin::replication::{ChainPosition, TurnDescription},
-    prefetch::prefetch_bytes,
+    prefetch::{prefetch_bytes, prefetch_fields},
 };
 use xxhash_rust::xxh3::xxh3_128;
 
@@ -255,19 +255,21 @@ impl EntryRun {
     }
 }
 
+/// The fields up to `last_term` are those that each entry uses; see [`Self::prefetch_hot_fields`].
 #[derive(Clone)]
+#[repr(C)]
 pub(crate) struct EntryLog {
     pub applied: AppliedState,
-    /// The state store holds the writes of all entries up to here.
-    pub checkpointed_index: u64,
-    first_index: u64,
     open: EntryRun,
-    sealed: VecDeque<Arc<EntryRun>>,
+    /// Of the entry after `applied.index`, if that is a batch and was summarized while it was in the CPU cache.
+    next_summary: Option<EntrySummary>,
     /// The entry count and byte count to reserve for the open run, from those of the last sealed run.
     capacity_hint: (usize, usize),
     last_term: u64,
-    /// Of the entry after `applied.index`, if that is a batch and was summarized while it was in the CPU cache.
-    next_summary: Option<EntrySummary>,
+    /// The state store holds the writes of all entries up to here.
+    pub checkpointed_index: u64,
+    first_index: u64,
+    sealed: VecDeque<Arc<EntryRun>>,
     /// The states after some applied entries of `open`, so that a reader need not hash it from its start.
     seek_points: Vec<AppliedState>,
 }
@@ -296,9 +298,18 @@ impl EntryLog {
         self.open.last_index()
     }
 
+    pub fn last_term(&self) -> u64 {
+        self.last_term
+    }
+
     /// The entries that no checkpoint has taken.
     pub fn open_run(&self) -> &EntryRun {
         &self.open
+    }
+
+    #[inline]
+    pub fn prefetch_hot_fields(&self) {
+        prefetch_fields(&self.applied, &self.last_term);
     }
 
     /// Starts to load the memory that the next entry is written to.

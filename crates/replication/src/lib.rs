@@ -19,6 +19,7 @@ mod cluster_clock;
 mod config;
 mod conflicts;
 mod context;
+mod deferred_batches;
 mod degradation;
 mod entry;
 mod entry_log;

@@ -93,6 +93,14 @@ impl Transactions {
         host.timelines.prefetch_rows(&rows);
     }
 
+    /// Starts to load what the next events of `timelines` use, which are nearly all commits.
+    pub fn prefetch_commits(&self, timelines: impl Iterator<Item = TimelineId>) {
+        let leaders: SmallVec<[_; PREFETCH_GROUP_SIZE]> =
+            timelines.filter_map(|timeline| self.leaders.get(&timeline)).collect();
+        leaders.iter().for_each(|leader| leader.prefetch_commit_fields());
+        leaders.iter().for_each(|leader| leader.prefetch_first_gated());
+    }
+
     fn prefetch_requests(&self, host: &Host, requests: &[(Requester, ClientRequest)]) {
         let timelines = requests.iter().filter_map(|(_, request)| match request {
             ClientRequest::Call { target, .. } => Some(target.timeline),

@@ -9,7 +9,7 @@ use std::{collections::VecDeque, mem};
 use raft::{ProgressState, StateRole};
 use vatline_model::{
     Epoch, LogEntryNumber, NodeId, TimelineEvent, TimelineId, Timestamp, Urgency, admin::record::TurnId,
-    prefetch::prefetch_value,
+    prefetch::prefetch_fields,
 };
 
 use super::{
@@ -24,61 +24,62 @@ use crate::{
     row_cache::RowCache,
 };
 
+/// The fields up to `is_used` are those that an acknowledgement uses; see [`Self::prefetch_status`].
+#[repr(C)]
 pub(crate) struct Leader {
-    pub rows: RowCache,
-    pub batch: Option<WriteBatch>,
-    /// They precede the open batch.
-    pub(super) queued_payloads: VecDeque<PayloadEncoder>,
-    /// The open batch is neither closed nor proposed.
-    pub(super) is_batch_held: bool,
-    /// The next fragment waits for a commit.
-    pub(super) is_window_full: bool,
+    term: u64,
+    /// The highest index that was reported as committed.
+    reported_index: u64,
+    /// This leader's part of `Context::uncommitted_bytes`, without the queued payloads.
+    pub(super) uncommitted_bytes: usize,
     /// Present while the leader is in `Queues::fragmenting_leaders`: the end of the batch for which it is.
     pub(super) last_fragment_index: Option<u64>,
-    pub(super) replay: ReplayCursor,
+    /// The next fragment waits for a commit.
+    pub(super) is_window_full: bool,
+    /// Whether the first entry of the term is applied, and `LeadershipGained` was raised.
+    pub is_serving: bool,
+    /// Whether the leader is in `Queues::active_leaders`.
+    is_active: bool,
+    /// Whether `used_until` has been updated since the last tick.
+    is_used: bool,
+    /// The open batch is neither closed nor proposed.
+    pub(super) is_batch_held: bool,
     /// A write has followed the last `request_commit`, so the open batch can hold part of an atomic change.
     pub(super) has_unrequested_write: bool,
+    pub has_recorded_turn: bool,
+    /// The queue that the open batch is in.
+    pub(super) queued_urgency: Option<Urgency>,
     /// The first entry of the open batch, which is its [`LogEntryNumber`].
     pub next_index: u64,
     /// The last entry, which can be the open batch, for whose commit somebody waits.
     pub(super) awaited_index: u64,
     /// The load since [`crate::Replicator::take_write_counts`] was last called.
     pub write_count: u64,
-    /// Whether the first entry of the term is applied, and `LeadershipGained` was raised.
-    pub is_serving: bool,
-    /// See [`Self::start_first_reads`].
-    pub(super) is_loading: bool,
     /// The index of the last recorded turn, which need not be in the log yet. Zero until `is_serving`.
     pub last_turn_index: u64,
+    pub rows: RowCache,
+    pub batch: Option<WriteBatch>,
+    /// They precede the open batch.
+    pub(super) queued_payloads: VecDeque<PayloadEncoder>,
+    pub(super) replay: ReplayCursor,
+    /// See [`Self::start_first_reads`].
+    pub(super) is_loading: bool,
     /// The first turn of the timeline's latest epoch. `None` until it is read or written.
     pub latest_epoch_start: Option<TurnId>,
-    pub has_recorded_turn: bool,
     pub(super) change: Change,
     pub(super) confirmation: Confirmation,
-    term: u64,
     pub(super) first_index: u64,
-    /// The highest index that was reported as committed.
-    reported_index: u64,
-    /// The queue that the open batch is in.
-    pub(super) queued_urgency: Option<Urgency>,
-    /// Whether the leader is in `Queues::active_leaders`.
-    is_active: bool,
-    /// Whether `used_until` has been updated since the last tick.
-    is_used: bool,
+    /// Identifies the open batch in `Queues::deferred_batches`.
+    pub(super) deferral_number: Option<u64>,
     pub(super) last_index_at_tick: u64,
     /// The consecutive ticks at which every majority has needed a snapshot.
     blocked_tick_count: u32,
-    /// This leader's part of `Context::uncommitted_bytes`, without the queued payloads.
-    pub(super) uncommitted_bytes: usize,
 }
 
 impl Leader {
     /// Starts to load what an acknowledgement or a tick uses.
     pub(super) fn prefetch_status(&self) {
-        prefetch_value(&self.is_serving);
-        prefetch_value(&self.term);
-        prefetch_value(&self.reported_index);
-        prefetch_value(&self.uncommitted_bytes);
+        prefetch_fields(&self.term, &self.is_used);
         self.change.prefetch_status();
     }
 
@@ -126,7 +127,8 @@ impl Leader {
             (_, Urgency::Immediate) => context.queues.immediate_batches.push(timeline),
             (None, Urgency::Deferred) => {
                 let deadline = context.now + context.config.deferred_batch_delay;
-                context.queues.deferred_batches.push_back((deadline, timeline, self.next_index));
+                self.deferral_number =
+                    Some(context.queues.deferred_batches.push_batch(deadline, timeline, self.next_index));
             }
         }
         self.queued_urgency = Some(urgency);
@@ -205,6 +207,7 @@ impl Replica {
             first_index,
             reported_index: first_index - 1,
             queued_urgency: None,
+            deferral_number: None,
             is_active: false,
             is_used: false,
             last_index_at_tick: 0,
@@ -256,6 +259,7 @@ impl Replica {
     }
 
     pub(super) fn handle_append_reply(&mut self, context: &mut Context, sender: ReplicaId, reply: ReplicaMessage) {
+        self.review_own_sync(context);
         if let ReplicaMessage::AppendAccepted { term, index, commit_index } = reply
             && self.try_accept_sync(context, sender, LogPosition { term, index }, commit_index)
         {

@@ -34,7 +34,10 @@ pub(crate) use leader::Leader;
 use raft::{Raft, StateRole, eraftpb};
 pub(crate) use raft_configuration::build_conf_state;
 use smallvec::SmallVec;
-use vatline_model::{LeaderStatus, NodeId, TimelineId, Timestamp, prefetch::prefetch_value};
+use vatline_model::{
+    LeaderStatus, NodeId, TimelineId, Timestamp,
+    prefetch::{prefetch_fields, prefetch_value},
+};
 use vatline_storage::LogSequence;
 
 use crate::{
@@ -73,36 +76,38 @@ pub(crate) enum Access {
     Propose,
 }
 
+/// The fields up to `stream` are those that each entry uses; see [`Self::prefetch_hot_fields`].
+#[repr(C)]
 pub(crate) struct Replica {
-    pub timeline: TimelineId,
-    /// This replica as it was added.
-    pub member: GroupMember,
-    pub raft: Raft<EntryLog>,
     /// Present exactly while `raft` is the leader.
     pub leader: Option<Box<Leader>>,
+    pub timeline: TimelineId,
     /// See [`ReplicaImage::row_slot`]. Without rows, a replica takes no entries, and only a founder votes.
     pub row_slot: RowSlot,
     /// Whether the replica is in `Queues::dirty_replicas`.
     pub is_dirty: bool,
+    /// Since it was loaded, the replica has applied all that a leader had reported as committed in its own term.
+    has_reached_leader: bool,
+    /// This replica as it was added.
+    pub member: GroupMember,
     /// The replica's latest record.
     pub last_sequence: LogSequence,
     vote_sequence: LogSequence,
-    logged_term_and_vote: (u64, u64),
     /// A Raft id that the applied membership is known not to have removed, which saves two cache misses per message.
     unremoved_leader_id: Cell<u64>,
+    survey: Option<Box<survey::Survey>>,
+    /// Present exactly while the replica is idle.
+    idle_state: Option<IdleState>,
+    election: ElectionTimer,
+    stream: steady_state::Stream,
+    pub raft: Raft<EntryLog>,
+    logged_term_and_vote: (u64, u64),
     /// The highest fence that this replica has accepted or heard of.
     fence: Timestamp,
-    stream: steady_state::Stream,
-    election: ElectionTimer,
     deferred_votes: Vec<DeferredVote>,
     /// The latest pre-vote that a live leader or the survey has left unanswered. Its sender repeats it only after a backoff.
     deferred_pre_vote: Option<Box<(ReplicaId, ReplicaMessage<'static>)>>,
-    survey: Option<Box<survey::Survey>>,
     later_member_check: Option<Box<later_members::LaterMemberCheck>>,
-    /// Since it was loaded, the replica has applied all that a leader had reported as committed in its own term.
-    has_reached_leader: bool,
-    /// Present exactly while the replica is idle.
-    idle_state: Option<IdleState>,
     /// The time from which the delay of a deactivation counts. It can be in the future.
     pub used_until: Duration,
     /// The replica was loaded for its first election after a rollback, and has not deactivated its timeline since.
@@ -175,7 +180,24 @@ impl Replica {
     }
 
     pub fn get_last_position(&self) -> LogPosition {
-        LogPosition { term: self.raft.raft_log.last_term(), index: self.log().last_index() }
+        LogPosition { term: self.log().last_term(), index: self.log().last_index() }
+    }
+
+    /// Starts to load what the steps of [`steady_state`] use. That is half of the replica, and the number of cache lines in
+    /// flight bounds the rate of those steps.
+    #[inline]
+    pub fn prefetch_hot_fields(&self, access: Access) {
+        match access {
+            Access::Append => prefetch_fields(&self.leader, &self.election),
+            Access::Status | Access::Propose => prefetch_fields(&self.leader, &self.stream),
+        }
+        let (raft, raft_log) = (&self.raft, &self.raft.raft_log);
+        raft_log.store.prefetch_hot_fields();
+        prefetch_value(&raft.state);
+        [&raft.term, &raft.leader_id, &raft_log.committed, &raft_log.applied].into_iter().for_each(prefetch_value);
+        if access != Access::Status {
+            [&raft.pending_conf_index, &raft_log.unstable.offset].into_iter().for_each(prefetch_value);
+        }
     }
 
     /// Starts to load the memory that the replica points to, and that `access` will use.
@@ -497,7 +519,7 @@ impl Replica {
             }
             raft_log.stable_entries(last.index, last.term);
             if is_leader {
-                context.queues.unsynced_proposals.push_back((self.last_sequence, timeline, last));
+                context.queues.unsynced_proposals.push((self.last_sequence, timeline, last));
             }
             self.mark_dirty(context);
         }

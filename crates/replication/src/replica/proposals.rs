@@ -56,6 +56,7 @@ impl Leader {
 
     fn take_batch(&mut self, context: &mut Context, timeline: TimelineId) -> Option<WriteBatch> {
         let batch = self.batch.take_if(|_| !self.is_batch_held)?;
+        self.deferral_number.take().inspect(|&number| context.queues.deferred_batches.cancel_batch(number));
         let write_count = batch.get_write_count() + WRITES_PER_TURN * batch.get_turn_count();
         if self.write_count == 0 && write_count > 0 {
             context.queues.written_leaders.push(timeline);
@@ -81,9 +82,10 @@ impl Leader {
 impl Replica {
     /// Includes the batches that are not yet proposed.
     pub fn get_uncommitted_bytes(&self) -> usize {
-        let get_unproposed_bytes =
-            |leader: &Leader| leader.get_queued_bytes() + leader.batch.as_ref().map_or(0, WriteBatch::get_byte_count);
-        self.log().get_unapplied_bytes() + self.leader.as_deref().map_or(0, get_unproposed_bytes)
+        let Some(leader) = self.leader.as_deref() else { return self.log().get_unapplied_bytes() };
+        let proposed_bytes =
+            if leader.is_serving { leader.uncommitted_bytes } else { self.log().get_unapplied_bytes() };
+        proposed_bytes + leader.get_queued_bytes() + leader.batch.as_ref().map_or(0, WriteBatch::get_byte_count)
     }
 
     /// See [`vatline_model::Timelines::set_entry_held`].

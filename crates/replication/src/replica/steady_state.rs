@@ -17,6 +17,8 @@ mod tests;
 
 use raft::{ProgressState, StateRole};
 use smallvec::{SmallVec, smallvec};
+use vatline_model::{NodeId, prefetch::prefetch_value};
+use vatline_storage::LogSequence;
 
 use super::Replica;
 use crate::{
@@ -37,7 +39,11 @@ const MAX_DEFERRED_ENTRY_BYTES: usize = 16 << 10;
 /// The progress of all members, including the leader, without the cache misses of the hash tables in `raft`. It is
 /// empty while there is no stream.
 #[derive(Default)]
-pub(super) struct Stream(SmallVec<[StreamMember; 3]>);
+pub(super) struct Stream {
+    members: SmallVec<[StreamMember; 3]>,
+    /// The leader's last entry with its record, until [`Replica::review_own_sync`]. It can outlast the stream.
+    unreviewed_proposal: Option<(LogSequence, LogPosition)>,
+}
 
 #[derive(Clone, Copy)]
 struct StreamMember {
@@ -58,14 +64,14 @@ pub(crate) struct FollowerProgress {
 
 impl Stream {
     pub fn is_active(&self) -> bool {
-        !self.0.is_empty()
+        !self.members.is_empty()
     }
 
     /// Returns the highest index that a majority has.
     fn get_majority_index(&self) -> u64 {
-        let count_holders = |index| self.0.iter().filter(|member| member.matched >= index).count();
-        let indexes = self.0.iter().map(|member| member.matched);
-        indexes.filter(|&index| count_holders(index) > self.0.len() / 2).max().unwrap_or(0)
+        let count_holders = |index| self.members.iter().filter(|member| member.matched >= index).count();
+        let indexes = self.members.iter().map(|member| member.matched);
+        indexes.filter(|&index| count_holders(index) > self.members.len() / 2).max().unwrap_or(0)
     }
 }
 
@@ -76,7 +82,8 @@ impl Replica {
                 self.raft.prs().get(id.to_raft_id())?;
             return Some(FollowerProgress { state, matched, next_idx, committed_index, pending_snapshot });
         }
-        let &StreamMember { matched, committed_index, .. } = self.stream.0.iter().find(|member| member.id == id)?;
+        let &StreamMember { matched, committed_index, .. } =
+            self.stream.members.iter().find(|member| member.id == id)?;
         let next_idx = self.log().last_index() + 1;
         Some(FollowerProgress {
             state: ProgressState::Replicate,
@@ -100,7 +107,7 @@ impl Replica {
             (is_replicating || raft_id == self.raft.id) && tracker.conf().voters().contains(raft_id)
         });
         if is_streaming && !self.membership().is_joint() {
-            self.stream.0.extend(tracker.iter().map(|(&raft_id, progress)| StreamMember {
+            self.stream.members.extend(tracker.iter().map(|(&raft_id, progress)| StreamMember {
                 id: ReplicaId::from_raft_id(raft_id),
                 matched: progress.matched,
                 committed_index: progress.committed_index,
@@ -111,7 +118,7 @@ impl Replica {
     /// Returns the progress of the members to `raft`, if there is a stream.
     pub(super) fn end_stream(&mut self) {
         let (last_index, commit_index) = (self.log().last_index(), self.raft.raft_log.committed);
-        for member in self.stream.0.drain(..) {
+        for member in self.stream.members.drain(..) {
             let progress = self.raft.mut_prs().get_mut(member.id.to_raft_id()).expect("a member has a progress");
             progress.maybe_update(member.matched);
             if member.id == self.member.id {
@@ -128,12 +135,13 @@ impl Replica {
         if !self.is_settled_leader() {
             return false;
         }
+        self.review_own_sync(context);
         if !self.stream.is_active() {
             self.try_begin_stream();
         }
         let (term, previous) = (self.raft.term, self.get_last_position());
         let index = previous.index + 1;
-        let min_matched = self.stream.0.iter().map(|member| member.matched).min();
+        let min_matched = self.stream.members.iter().map(|member| member.matched).min();
         if min_matched.is_none_or(|matched| index > matched + MAX_UNACKNOWLEDGED_ENTRY_COUNT) {
             return false;
         }
@@ -141,12 +149,16 @@ impl Replica {
 
         let (commit_index, entries) = (self.raft.raft_log.committed, smallvec![WireEntry { term, data }]);
         let append = ReplicaMessage::Append { term, previous, commit_index, entries };
-        context.queues.unsynced_proposals.push_back((self.last_sequence, self.timeline, LogPosition { term, index }));
+        if self.stream.members.len() > 1 {
+            self.stream.unreviewed_proposal = Some((self.last_sequence, LogPosition { term, index }));
+        } else {
+            context.queues.unsynced_proposals.push((self.last_sequence, self.timeline, LogPosition { term, index }));
+        }
         for (id, mut delivery) in self.choose_followers(context, index) {
             let is_behind =
                 |member: &StreamMember| member.id == id && index > member.matched + MAX_DEFERRED_ENTRY_COUNT;
             if delivery == Delivery::Deferrable
-                && (data.len() > MAX_DEFERRED_ENTRY_BYTES || self.stream.0.iter().any(is_behind))
+                && (data.len() > MAX_DEFERRED_ENTRY_BYTES || self.stream.members.iter().any(is_behind))
             {
                 delivery = Delivery::Immediate;
             }
@@ -155,14 +167,42 @@ impl Replica {
         true
     }
 
+    /// Takes in the leader's own sync of its last entry, or waits for it. That sync commits nothing before a follower has
+    /// answered, and has usually ended by then. So this saves a step, with its cache misses, for each entry.
+    #[inline]
+    pub(super) fn review_own_sync(&mut self, context: &mut Context) {
+        match self.stream.unreviewed_proposal.take() {
+            Some((sequence, position)) if sequence <= context.outbox.durable_sequence => {
+                self.handle_proposal_sync(context, position)
+            }
+            Some((sequence, position)) => context.queues.unsynced_proposals.push((sequence, self.timeline, position)),
+            None => {}
+        }
+    }
+
+    /// Starts to load what [`Self::is_node_majority`] uses on a leader.
+    pub fn prefetch_lease_fields(&self) {
+        prefetch_value(&self.leader);
+        prefetch_value(&self.stream.members);
+    }
+
+    /// Like [`crate::Membership::is_majority`]. During a stream it does not load the membership.
+    pub fn is_node_majority(&self, is_included: impl Fn(NodeId) -> bool) -> bool {
+        let members = &self.stream.members;
+        if members.is_empty() {
+            return self.membership().is_majority(|member| is_included(member.id.node));
+        }
+        members.iter().filter(|member| is_included(member.id.node)).count() > members.len() / 2
+    }
+
     /// Returns the delivery to each follower of the entry at `index`, which was just logged.
     fn choose_followers(&self, context: &mut Context, index: u64) -> Choice {
-        let ids = self.stream.0.iter().map(|member| member.id).filter(|&id| id != self.member.id);
+        let ids = self.stream.members.iter().map(|member| member.id).filter(|&id| id != self.member.id);
         if self.leader.as_ref().is_none_or(|leader| index > leader.awaited_index) {
             return ids.map(|id| (id, Delivery::Deferrable)).collect();
         }
         let Context { followers, config, now, .. } = context;
-        let choice = followers.choose_recipients(config, *now, self.timeline, ids, self.stream.0.len() / 2);
+        let choice = followers.choose_recipients(config, *now, self.timeline, ids, self.stream.members.len() / 2);
         followers.await_own_sync(config, *now, self.timeline, &choice, self.last_sequence);
         choice
     }
@@ -203,7 +243,7 @@ impl Replica {
         commit_index: u64,
     ) -> bool {
         let is_current = position.term == self.raft.term && position.index <= self.log().last_index();
-        let Some(member) = self.stream.0.iter_mut().find(|member| is_current && member.id == sender) else {
+        let Some(member) = self.stream.members.iter_mut().find(|member| is_current && member.id == sender) else {
             return false;
         };
         member.matched = member.matched.max(position.index);

@@ -240,7 +240,7 @@ impl Timelines for Replicator {
 
     fn prefetch_timelines(&self, timelines: &[TimelineId]) {
         let replicas = || timelines.iter().filter_map(|timeline| self.replicas.get(timeline));
-        replicas().for_each(|replica| prefetch_value(&**replica));
+        replicas().for_each(|replica| replica.prefetch_lease_fields());
         replicas().filter_map(|replica| replica.leader.as_deref()).for_each(prefetch_value);
     }
 
@@ -284,7 +284,7 @@ impl Timelines for Replicator {
             node == config.node || start.is_some_and(|start| time < start + duration)
         };
         let replica = self.replicas.get(&timeline);
-        replica.is_some_and(|replica| replica.membership().is_majority(|member| has_granted(member.id.node)))
+        replica.is_some_and(|replica| replica.is_node_majority(has_granted))
     }
 
     fn is_idle(&self, timeline: TimelineId) -> bool {

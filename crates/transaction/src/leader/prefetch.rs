@@ -1,7 +1,10 @@
 //! What [`crate::prefetch`] loads of one leader.
 
 use vatline_commit::CommitMessage;
-use vatline_model::{Key, RowAddress, prefetch::prefetch_queue_ends};
+use vatline_model::{
+    Key, RowAddress,
+    prefetch::{prefetch_queue_ends, prefetch_value},
+};
 
 use super::{Leader, locks::Owner, participant::get_prepared_key};
 use crate::{cells::Footprint, prefetch::RowList, wire::Request};
@@ -13,6 +16,21 @@ impl Leader {
     pub fn prefetch_queues(&self) {
         prefetch_queue_ends(&self.gated);
         self.history.prefetch_ends();
+    }
+
+    /// Starts to load the fields that [`Self::handle_commit`] uses.
+    pub fn prefetch_commit_fields(&self) {
+        prefetch_value(&self.gated);
+        prefetch_value(&self.committed_entry);
+        prefetch_value(&self.committed_clock);
+        prefetch_value(&self.reversals);
+        prefetch_value(&self.commit_requests);
+        prefetch_value(&self.snapshot_reads);
+        prefetch_value(&self.pacing);
+    }
+
+    pub fn prefetch_first_gated(&self) {
+        self.gated.front().inspect(|gated| prefetch_value(*gated));
     }
 
     pub fn prefetch_attempts(&self) {

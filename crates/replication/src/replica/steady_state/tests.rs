@@ -90,7 +90,7 @@ impl TestReplica {
             Input::Sync => {
                 let sequence = context.outbox.take_batch().last_sequence();
                 context.outbox.handle_sync(sequence);
-                while let Some((_, _, position)) = context.queues.unsynced_proposals.pop_front() {
+                for (_, _, position) in std::mem::take(&mut context.queues.unsynced_proposals) {
                     replica.handle_proposal_sync(context, position);
                 }
             }

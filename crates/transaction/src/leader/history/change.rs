@@ -22,7 +22,13 @@ pub(crate) struct Change {
 
 #[derive(Debug)]
 pub(crate) enum Difference {
-    Rows { before: Row, after: Row, added_columns: Box<[Key]> },
+    Rows {
+        before: Row,
+        after: Row,
+        added_columns: Box<[Key]>,
+    },
+    /// The usual case. It takes no allocation, and lets the old row be freed while it is in the CPU cache.
+    Column(ColumnChange),
     Columns(Vec<ColumnChange>),
 }
 
@@ -34,9 +40,18 @@ pub(crate) struct ColumnChange {
     sum: Option<i64>,
 }
 
+impl ColumnChange {
+    fn new((name, before, after): (&[u8], Option<&[u8]>, Option<&[u8]>), added_columns: &[Key]) -> Self {
+        let sum = added_columns.iter().any(|column| **column == *name).then(|| decode_counter(after));
+        Self { name: name.into(), before: before.map(CellValue::from), sum }
+    }
+}
+
 impl Difference {
     pub fn new(before: Row, after: &Row, added_columns: Box<[Key]>) -> Self {
-        if before.get_byte_count().max(after.get_byte_count()) <= MAX_RETAINED_ROW_BYTES {
+        if let Some((name, old_value, new_value)) = before.find_single_difference(after) {
+            Self::Column(ColumnChange::new((name, Some(old_value), Some(new_value)), &added_columns))
+        } else if before.get_byte_count().max(after.get_byte_count()) <= MAX_RETAINED_ROW_BYTES {
             Self::Rows { before, after: after.clone(), added_columns }
         } else {
             Self::Columns(compare_columns(&before, after, &added_columns))
@@ -50,6 +65,7 @@ impl Difference {
         };
         match self {
             Self::Rows { before, after, .. } => before.get_byte_count().max(after.get_byte_count()),
+            Self::Column(column) => column.name.len() + column.before.as_deref().map_or(0, <[u8]>::len),
             Self::Columns(columns) => columns.iter().map(get_column_bytes).sum(),
         }
     }
@@ -65,6 +81,7 @@ impl Change {
     pub fn visit_columns(&self, mut visit: impl FnMut(&[u8])) {
         match &self.difference {
             Difference::Rows { before, after, .. } => before.iter_differences(after).for_each(|(name, ..)| visit(name)),
+            Difference::Column(column) => visit(&column.name),
             Difference::Columns(columns) => columns.iter().for_each(|column| visit(&column.name)),
         }
     }
@@ -73,6 +90,7 @@ impl Change {
         let is_read = |column: &[u8]| row.is_read_whole || row.get_cell(column).is_some();
         match &self.difference {
             Difference::Rows { before, after, .. } => before.iter_differences(after).any(|(name, ..)| is_read(name)),
+            Difference::Column(column) => is_read(&column.name),
             Difference::Columns(columns) => columns.iter().any(|column| is_read(&column.name)),
         }
     }
@@ -84,18 +102,14 @@ impl Change {
             Difference::Rows { before, after, added_columns } => {
                 revert_columns(row, &compare_columns(before, after, added_columns))
             }
+            Difference::Column(column) => revert_columns(row, std::slice::from_ref(column)),
             Difference::Columns(columns) => revert_columns(row, columns),
         }
     }
 }
 
 fn compare_columns(before: &Row, after: &Row, added_columns: &[Key]) -> Vec<ColumnChange> {
-    let describe_change = |(name, before, after): (&[u8], Option<&[u8]>, _)| ColumnChange {
-        name: name.into(),
-        before: before.map(CellValue::from),
-        sum: added_columns.iter().any(|column| **column == *name).then(|| decode_counter(after)),
-    };
-    before.iter_differences(after).map(describe_change).collect()
+    before.iter_differences(after).map(|difference| ColumnChange::new(difference, added_columns)).collect()
 }
 
 fn revert_columns(row: &Row, columns: &[ColumnChange]) -> Row {
@@ -136,6 +150,9 @@ mod tests {
             };
             assert!(change.undo(&create_row(6, b"b")) == create_row(1, b"a"));
             assert!(change.undo(&create_row(106, b"b")) == create_row(101, b"a"));
+            let added_columns = [Key::from(&b"count"[..])].into();
+            let difference = Difference::new(create_row(1, b"a"), &create_row(6, b"a"), added_columns);
+            assert!(Change { difference, ..change }.undo(&create_row(106, b"b")) == create_row(101, b"b"));
         }
     }
 }
