@@ -11,12 +11,11 @@ the size of a checkpoint. A checkpoint also validated and allocated each row, so
 - **A checkpoint starts at 320 MiB instead of 80,** or at a 24th of the shard's memory budget. The interval stays 10 s, so this matters only above 8 MiB/s.
 - **One timeline still starts a checkpoint at 80 MiB.** Its next leader replays those entries before it serves, so a hot timeline would otherwise fail over up to four times later.
 - **The store takes each timeline's rows as slices of its entries,** in order, directly after they are folded. The entries are prefetched, and keys are sorted by their first 8 bytes.
-- **LZ4 compresses without bounds checks.** Decoding keeps them.
 
 ## Measurements
 
 `bench furlong --peer-mix --scale 0.25 --rate 20000` for 130 s, on two clusters of 3 nodes that ran simultaneously on the same 4 cores of a busy machine, without LTO.
-`checkpoint_interval` was 60 s, so that the sizes decided as they do at a high rate. One run; µs of thread time per transaction. It precedes the change of LZ4.
+`checkpoint_interval` was 60 s, so that the sizes decided as they do at a high rate. One run; µs of thread time per transaction.
 
 | | Checkpoint | Compaction | Faulting in the heap | Bytes written to disk | Peak memory of a node |
 |---|---|---|---|---|---|
@@ -33,4 +32,5 @@ An earlier experiment with only the larger size gave 7.1 to 5.5, and 6.7 to 1.9.
 |---|---|
 | Log only the changed columns of small rows | 450 fewer logged bytes per transaction changed the protocol threads by −0.6 ± 1.5%. Checkpoints cost 81% more, because each replica then reads the old row |
 | Index the record's calls on demand | The index takes about 0.5 µs. A lookup would have to read up to 1 GiB |
+| Compress with the unchecked encoder of LZ4 | It saved 0.08 µs, which is not worth more unsafe code |
 | Do not compress the record | It would save 0.8 µs, and shorten the record's reach |

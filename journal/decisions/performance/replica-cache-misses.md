@@ -17,6 +17,20 @@ In a profile of 0.5.0, replication had 11 of 59 µs of the protocol threads, and
 | The transaction layer prefetches a group of commits | `handle_commit` was its largest symbol after the executor |
 | The history keeps one changed column inline | It kept the old and the new row. Freeing them seconds later missed the cache, and so did the next allocation of that block |
 
+## Measurements
+
+`bench furlong --peer-mix --scale 0.25` on two clusters of 3 nodes, old and new, that ran simultaneously on the same 4 cores of a busy machine, without LTO.
+One run each, with `perf record`. Figures are µs per transaction over all replicas.
+
+| Change | Rate | Samples | Before | After |
+|---|---|---|---|---|
+| The hash table and the list of votes | 20,000/s | All symbols of replication and `indexmap` | 11.1 | 9.9 |
+| | | Protocol threads | 59.4 | 57.7 |
+| Fewer prefetched lines; the leader's own sync | 12,000/s | `route_message` and `update_role` | 0.95 | 0.31 |
+| Prefetched commits | | `handle_commit` with its prefetching | 0.64 | 0.33 |
+| One column inline | | `discard_oldest` | 0.36 | 0.08 |
+| The last five together | | Protocol threads | 91.5 | 87.9 |
+
 ## Rejected
 
 | Option | Why |
