@@ -88,7 +88,11 @@ fn attempt_is_not_recovered_while_each_phase_ends_within_the_recovery_timeout() 
     // The first call corrects the routes that the move has outdated.
     let (_, task) = simulation.submit_call(A, vec![append(A, 0), append(B, 0)]);
     expect_commit(&mut simulation, task)?;
-    simulation.run_for(SECOND)?;
+    // A vote that waits for the sync of another record takes twice as long.
+    let mut logged_bytes = 0;
+    while std::mem::replace(&mut logged_bytes, simulation.cluster.logged_bytes) < logged_bytes {
+        simulation.run_for(SECOND)?;
+    }
     let (initial_count, started_at) = (count_recoveries(&simulation), simulation.time());
     slow_nodes.into_iter().for_each(|node| simulation.cluster.get_machine(node).sync_delay = Duration::from_millis(85));
     let (_, task) = simulation.submit_call(A, vec![append(A, 0), append(B, 0)]);
@@ -97,6 +101,19 @@ fn attempt_is_not_recovered_while_each_phase_ends_within_the_recovery_timeout() 
     assert!(latency > Duration::from_millis(170), "latency={latency:?}");
     simulation.run_for(SECOND)?;
     assert_eq!(count_recoveries(&simulation), initial_count);
+    simulation.verify()
+}
+
+#[test]
+fn call_commits_although_each_vote_outlasts_the_recovery_timeout() -> TestResult {
+    let mut simulation =
+        start_cluster_with(|settings| settings.transaction.recovery_timeout = Duration::from_millis(100))?;
+    for node in simulation.move_to_exclusive_majority(B)? {
+        simulation.cluster.get_machine(node).sync_delay = Duration::from_millis(140);
+    }
+    let (_, task) = simulation.submit_call(A, vec![append(A, 0), append(B, 0)]);
+    expect_commit_within(&mut simulation, task, 3 * SECOND)?;
+    assert!(sum_reports(&simulation, None, |report| report.recoveries_total) > 0);
     simulation.verify()
 }
 

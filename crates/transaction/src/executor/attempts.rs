@@ -126,12 +126,13 @@ impl Executor {
         let (id, participants) = (attempt.id, Participants::new(footprints.keys().copied()));
         attempt.descriptor = Some(Descriptor { id, participants, root: transaction.get_root() });
         attempt.routes.reserve_exact(footprints.len());
+        attempt.timeout_extension = transaction.as_call().map_or(Duration::ZERO, |call| call.min_timeout_extension);
         if cost > context.services.settings.max_step_cost {
             // Large footprints share their leaders' steps, so each retry also gets the time that the earlier ones had.
             let age = attempt.started_at - transaction.started_at;
             let extension = compute_timeout_extension(context.services.timeouts(), cost);
-            let min_extension = transaction.as_call().map_or(Duration::ZERO, |call| call.min_timeout_extension);
-            attempt.timeout_extension = min_extension.max(extension + age.min(MAX_AGE_EXTENSION).min(4 * extension));
+            attempt.timeout_extension =
+                attempt.timeout_extension.max(extension + age.min(MAX_AGE_EXTENSION).min(4 * extension));
         }
         context.services.counters.attempts_total += 1;
         let probe_delay = context.services.timeouts().probe_delay + attempt.timeout_extension / POLLS_PER_EXTENSION;
@@ -197,8 +198,10 @@ impl Executor {
             context.services.router.send_request(context.host, timeline, Request::Commit(announcement.clone()), false);
         }
         let mut transaction = self.waiting.remove(&owner).expect("the owner of an attempt waits for it");
-        if context.host.now.monotonic > started_at + timeout_extension {
-            transaction.expect_call().min_timeout_extension = timeout_extension * 2;
+        // The records of a recovery delay the next votes, so an attempt that was too slow once would be so for ever.
+        let (age, recovery_timeout) = (context.host.now.monotonic - started_at, context.services.timeouts().recovery);
+        if age > timeout_extension && (age > recovery_timeout || !timeout_extension.is_zero()) {
+            transaction.expect_call().min_timeout_extension = (timeout_extension * 2).max(recovery_timeout / 4);
         }
         self.conclude_transaction(context, transaction, conclusion, refusals);
     }
