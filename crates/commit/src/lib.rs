@@ -29,6 +29,7 @@
 //! - Nothing prepares below the horizon of [`ResourceManager`].
 //! - Only a prepared participant is an acceptor, and a decision applies only where the attempt is still prepared.
 
+mod attempt_map;
 mod closed;
 mod initiator;
 pub mod legacy;

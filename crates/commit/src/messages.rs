@@ -1,9 +1,9 @@
 //! The identifiers, records, messages and effects of the protocol. [`PreparedVote`], [`Acceptor`] and [`Record`] are part of
 //! the disk format.
 
-use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use vatline_model::{NodeId, TimelineId, Timestamp};
+use smallvec::SmallVec;
+use vatline_model::{NodeId, SmallBytes, TimelineId, Timestamp, append_encoded};
 
 use crate::{Acceptor, Answer, Ballot, Proposal};
 
@@ -33,27 +33,35 @@ impl AttemptId {
 
 /// Distinct timelines in ascending order. Every participant stores the list and few read it, so it stays delta-encoded.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Participants(Bytes);
+pub struct Participants(SmallBytes);
 
 impl Participants {
     /// `timelines` must ascend strictly.
     pub fn new(timelines: impl IntoIterator<Item = TimelineId>) -> Self {
         let mut previous = 0;
-        let deltas: Vec<u32> = timelines.into_iter().map(|id| id.0 - std::mem::replace(&mut previous, id.0)).collect();
-        Self(postcard::to_stdvec(&deltas).expect("integers serialize").into())
+        let deltas: SmallVec<[u32; 8]> =
+            timelines.into_iter().map(|id| id.0 - std::mem::replace(&mut previous, id.0)).collect();
+        let mut encoded = Vec::with_capacity(SmallBytes::INLINE_CAPACITY);
+        append_encoded(&mut encoded, &deltas[..]);
+        Self(encoded[..].into())
     }
 
     pub fn get_count(&self) -> usize {
         postcard::take_from_bytes(&self.0).map_or(0, |(count, _)| count)
     }
 
+    pub fn iter(&self) -> impl Iterator<Item = TimelineId> {
+        let (mut remaining, mut sum) =
+            (postcard::take_from_bytes::<usize>(&self.0).map_or(&[][..], |(_, deltas)| deltas), 0_u32);
+        std::iter::from_fn(move || {
+            let (delta, tail) = postcard::take_from_bytes(remaining).ok()?;
+            (remaining, sum) = (tail, sum.checked_add(delta)?);
+            Some(TimelineId(sum))
+        })
+    }
+
     pub fn to_vec(&self) -> Vec<TimelineId> {
-        let deltas: Vec<u32> = postcard::from_bytes(&self.0).unwrap_or_default();
-        let accumulate = |sum: &mut u32, delta| {
-            *sum = sum.checked_add(delta)?;
-            Some(TimelineId(*sum))
-        };
-        deltas.into_iter().scan(0, accumulate).collect()
+        self.iter().collect()
     }
 }
 

@@ -12,14 +12,12 @@
 //!   that entry is at least the `start` of every attempt that has been passed to the resource manager.
 //! - When leadership ends, drop the resource manager and its gated messages.
 
-use std::collections::BTreeMap;
-
 use vatline_model::{Epoch, TimelineId, Timestamp, prefetch::prefetch_value};
 
 use crate::{
     Acceptor, Answer, AttemptId, Ballot, CommitMessage, Decision, Descriptor, Effect, Gate, Outgoing, Participants,
-    PreparedVote, Proposal, Record, Report, Vote, Voter, closed::ClosedIds, messages::send, paxos::BallotStatus,
-    records::Records, root_ballot::RootBallot,
+    PreparedVote, Proposal, Record, Report, Vote, Voter, attempt_map::AttemptMap, closed::ClosedIds, messages::send,
+    paxos::BallotStatus, records::Records, root_ballot::RootBallot,
 };
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -67,7 +65,7 @@ impl Prepared {
 pub struct ResourceManager {
     timeline: TimelineId,
     epoch: Epoch,
-    prepared: BTreeMap<AttemptId, Prepared>,
+    prepared: AttemptMap<Prepared>,
     /// The attempts that this resource manager will not prepare.
     closed: ClosedIds,
     records: Records,
@@ -94,12 +92,12 @@ impl ResourceManager {
     }
 
     pub fn get_vote(&self, attempt: AttemptId) -> Option<&PreparedVote> {
-        self.prepared.get(&attempt).map(|prepared| &prepared.vote)
+        self.prepared.get(attempt).map(|prepared| &prepared.vote)
     }
 
     /// Returns the highest round that is promised for `attempt`. It exceeds 1 only after ballots have superseded each other.
     pub fn get_promised_round(&self, attempt: AttemptId) -> u32 {
-        self.prepared.get(&attempt).map_or(0, |prepared| prepared.acceptor.promised.round)
+        self.prepared.get(attempt).map_or(0, |prepared| prepared.acceptor.promised.round)
     }
 
     pub fn get_horizon(&self) -> Timestamp {
@@ -117,7 +115,7 @@ impl ResourceManager {
     /// Loads the first prepared attempt into the CPU cache. It has no other effect.
     #[inline]
     pub fn prefetch_attempts(&self) {
-        self.prepared.keys().take(1).for_each(prefetch_value);
+        self.prepared.first().into_iter().for_each(prefetch_value);
     }
 
     /// Closes every attempt that started at or before `horizon`. Any value is safe at any time.
@@ -127,7 +125,7 @@ impl ResourceManager {
 
     /// The first step of handling a request to prepare.
     pub fn admit_prepare(&mut self, attempt: AttemptId, effects: &mut Vec<Effect>) -> Admission {
-        if let Some(prepared) = self.prepared.get(&attempt) {
+        if let Some(prepared) = self.prepared.get(attempt) {
             prepared.send_vote(effects);
         } else if self.closed.contains(attempt) {
             effects.push(Effect::Send(Outgoing::Executor(attempt, Report::Interrupted), Gate::Open));
@@ -154,7 +152,7 @@ impl ResourceManager {
 
     /// Starts or repeats the recovery by all participants, if `attempt` is prepared here.
     pub fn continue_recovery(&mut self, attempt: AttemptId, effects: &mut Vec<Effect>) {
-        let Some(prepared) = self.prepared.get_mut(&attempt) else { return };
+        let Some(prepared) = self.prepared.get_mut(attempt) else { return };
         let (voter, Descriptor { participants, root, .. }) = (prepared.get_voter(), &prepared.vote.descriptor);
         if *root != self.timeline {
             let request = CommitMessage::RequestDecision { attempt, participant: self.timeline };
@@ -172,7 +170,7 @@ impl ResourceManager {
     /// Starts or repeats the recovery with the witness, if `attempt` is prepared here. That supersedes a ballot of the root,
     /// so the caller should omit it while the witness seems unavailable.
     pub fn ask_witness(&mut self, attempt: AttemptId, effects: &mut Vec<Effect>) {
-        let Some(prepared) = self.prepared.get_mut(&attempt) else { return };
+        let Some(prepared) = self.prepared.get_mut(attempt) else { return };
         let promised = prepared.acceptor.promised;
         if promised.round == 0 || promised.timeline != TimelineId::DIRECTORY {
             let ballot = Ballot { round: promised.round + 1, timeline: TimelineId::DIRECTORY, epoch: Epoch::default() };
@@ -205,7 +203,7 @@ impl ResourceManager {
                 }
             }
             CommitMessage::Closed { attempt } => {
-                let Some(prepared) = self.prepared.get(&attempt) else { return };
+                let Some(prepared) = self.prepared.get(attempt) else { return };
                 let decision = prepared.acceptor.accepted.map_or(Decision::Abort, |(_, decision)| decision);
                 self.decide_after_commit(attempt, decision, false, effects);
             }
@@ -214,7 +212,7 @@ impl ResourceManager {
             }
             CommitMessage::Propose { attempt, proposal } => {
                 let ballot = proposal.ballot;
-                let Some(prepared) = self.prepared.get_mut(&attempt) else {
+                let Some(prepared) = self.prepared.get_mut(attempt) else {
                     return self.send_final_state(attempt, ballot.timeline, effects);
                 };
                 let (answer, voter) = (prepared.handle_proposal(proposal, effects), prepared.get_voter());
@@ -228,7 +226,7 @@ impl ResourceManager {
             CommitMessage::Recover { attempt }
             | CommitMessage::RequestDecision { attempt, .. }
             | CommitMessage::Inquire { attempt, .. }
-                if self.prepared.contains_key(&attempt) => {}
+                if self.prepared.contains(attempt) => {}
             CommitMessage::Recover { attempt } => self.closed.insert(attempt),
             CommitMessage::RequestDecision { attempt, participant } => {
                 self.send_final_state(attempt, participant, effects)
@@ -243,11 +241,10 @@ impl ResourceManager {
             }
             CommitMessage::PromiseWitness { .. } => {}
         }
-        release_if_empty(&mut self.prepared);
     }
 
     fn assert_has_not_voted(&self, attempt: AttemptId) {
-        let has_voted = self.closed.contains(attempt) || self.prepared.contains_key(&attempt);
+        let has_voted = self.closed.contains(attempt) || self.prepared.contains(attempt);
         assert!(!has_voted, "second vote of timeline={} for attempt={attempt:?}", self.timeline);
     }
 
@@ -259,7 +256,7 @@ impl ResourceManager {
         decision: Decision,
         effects: &mut Vec<Effect>,
     ) -> Option<Voter> {
-        let prepared = self.prepared.get_mut(&attempt)?;
+        let prepared = self.prepared.get_mut(attempt)?;
         let answer = prepared.handle_proposal(Proposal { ballot, decision: Some(decision) }, effects);
         (answer == Answer::Accepted).then(|| prepared.get_voter())
     }
@@ -272,7 +269,7 @@ impl ResourceManager {
         answer: Answer,
         effects: &mut Vec<Effect>,
     ) {
-        let Some(prepared) = self.prepared.get_mut(&attempt) else { return };
+        let Some(prepared) = self.prepared.get_mut(attempt) else { return };
         let Some(root_ballot) = &mut prepared.root_ballot else { return };
         let previous = prepared.acceptor.clone();
         match root_ballot.handle_answer(ballot, voter, answer, &mut prepared.acceptor) {
@@ -304,7 +301,7 @@ impl ResourceManager {
         effects: &mut Vec<Effect>,
     ) {
         self.closed.insert(attempt);
-        let Some(prepared) = self.prepared.remove(&attempt) else { return };
+        let Some(prepared) = self.prepared.remove(attempt) else { return };
         if is_recovered {
             self.record_recovery(prepared.vote.descriptor, decision, effects);
         }
@@ -334,12 +331,5 @@ impl ResourceManager {
             None => CommitMessage::Closed { attempt },
         };
         send([recipient], &message, Gate::Commit, effects);
-    }
-}
-
-/// An empty map keeps its last node, which would cost every later lookup a cache miss.
-fn release_if_empty<V>(map: &mut BTreeMap<AttemptId, V>) {
-    if map.is_empty() {
-        map.clear();
     }
 }

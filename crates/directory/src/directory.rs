@@ -694,9 +694,6 @@ fn get_pool_index(replica_count: Option<u8>) -> usize {
 }
 
 impl Placement for Directory {
-    fn get_cluster_version(&self) -> ClusterVersion {
-        self.active_version()
-    }
     fn get_node_count(&self) -> usize {
         self.context.map.get_node_count().max(self.seed_members.len())
     }

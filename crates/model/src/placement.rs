@@ -1,6 +1,6 @@
 //! What the directory offers to the transaction layer. Every answer comes from the node's cache and may be stale.
 
-use crate::{ClusterVersion, NodeId, ObjectId, TimelineId};
+use crate::{NodeId, ObjectId, TimelineId};
 
 pub trait Placement {
     /// Returns the nodes that host `timeline`, with the preferred leader first. Empty if the timeline is unknown.
@@ -9,11 +9,6 @@ pub trait Placement {
     /// The timelines from 1 to this number, at least 3 once the cluster is known, can be witnesses. They were founded
     /// with the cluster. A later one may be a spare that has never started, because one of its nodes was down.
     fn get_witness_count(&self) -> u32;
-
-    /// Returns a cluster version that every member supports.
-    fn get_cluster_version(&self) -> ClusterVersion {
-        ClusterVersion::FIRST
-    }
 
     /// Returns the members of the cluster.
     fn list_nodes(&self) -> Vec<NodeId>;

@@ -82,6 +82,19 @@ impl Row {
         Self(Representation::Contiguous(SmallBytes::copy_from_slice(prefix).with_suffix(value)))
     }
 
+    /// Like [`Self::from_value`], for what `append_value` appends to a buffer. The value is copied once.
+    #[inline]
+    pub fn build_value(append_value: impl FnOnce(&mut Vec<u8>)) -> Self {
+        const MAX_PREFIX_BYTES: usize = 1 + MAX_LENGTH_BYTES;
+        let (mut encoded, mut length) = (Vec::with_capacity(1024), [0; MAX_LENGTH_BYTES]);
+        encoded.extend_from_slice(&[0; MAX_PREFIX_BYTES]);
+        append_value(&mut encoded);
+        let length_bytes = encode_length(encoded.len() - MAX_PREFIX_BYTES, &mut length);
+        let length_offset = MAX_PREFIX_BYTES - length_bytes;
+        encoded[length_offset..MAX_PREFIX_BYTES].copy_from_slice(&length[..length_bytes]);
+        Self(Representation::Contiguous(encoded[length_offset - 1..].into()))
+    }
+
     /// Returns the column with the empty name.
     pub fn get_value(&self) -> Option<&[u8]> {
         self.get_column(&[])
@@ -463,6 +476,7 @@ mod tests {
                 }
                 prop_assert_eq!(row == old_row, row.to_bytes() == old_row.to_bytes());
                 for value in expected.values().flatten() {
+                    prop_assert_eq!(Row::from_value(value), Row::build_value(|buffer| buffer.extend(value)));
                     prop_assert_eq!(Row::from_value(value), Row::default().with_changes([(&[][..], Some(&value[..]))]));
                 }
                 prop_assert_eq!(&Row::decode(&row.to_bytes()).unwrap(), &row);

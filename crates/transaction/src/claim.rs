@@ -8,7 +8,7 @@ use vatline_model::{
 
 use crate::{
     Host,
-    cells::{Digest, Footprint, RowSource, Schedule, Sending, Workspace, WorkspaceTurn, Write},
+    cells::{Digest, Footprint, RowBase, RowFootprint, RowSource, Schedule, Sending, Workspace, WorkspaceTurn, Write},
     channel::ChannelId,
     codec::{decode_cell, encode_cell},
     leader::StoredDeadLetter,
@@ -132,7 +132,7 @@ impl Claim {
                     workspace.write_cell(&address, &[], put(encode_cell(&result)));
                 }
                 let outcome = Outcome { is_committed: verdict.is_ok(), request };
-                workspace.get_footprint(root).outcomes.push(OutcomeWrite { id, outcome });
+                workspace.get_footprint(root).outcomes.push(OutcomeWrite::new(id, outcome));
             }
             Self::Inbox { source, position, deploy, .. } => {
                 workspace.write_cell(&address, &[], put(encode_cell(&position)));
@@ -151,6 +151,34 @@ impl Claim {
                 }
             }
         }
+        self.record_turns(workspace, invocation, idempotency_key, verdict.as_ref().err());
+    }
+
+    /// Returns true if the head of the session can stand for the result row. See [`crate::outcomes`].
+    pub fn needs_no_result_row(&self, invocation: &Invocation, verdict: &Verdict) -> bool {
+        matches!(self, Self::Outcome { id: OutcomeId::Numbered { .. }, retention: Retention::UntilAcknowledged })
+            && invocation.kind == InvocationKind::Call
+            && verdict.as_deref() == Ok(ENCODED_UNDEFINED)
+    }
+
+    /// Like [`Self::record_verdict`], if [`Self::needs_no_result_row`]. The footprint must be applied at once, or else be
+    /// passed to [`restore_result_row`].
+    pub fn record_undefined(&self, workspace: &mut Workspace, invocation: &Invocation) {
+        let Self::Outcome { id, .. } = *self else { unreachable!("a message has no result") };
+        let write = OutcomeWrite::new(id, Outcome { is_committed: true, request: Some(digest_request(invocation)) });
+        let write = OutcomeWrite { undefined_at_ms: Some(invocation.wall_time_ms), ..write };
+        workspace.get_footprint(invocation.target.timeline).outcomes.push(write);
+        self.record_turns(workspace, invocation, "", None);
+    }
+
+    fn record_turns(
+        &self,
+        workspace: &mut Workspace,
+        invocation: &Invocation,
+        idempotency_key: &str,
+        failure: Option<&Failure>,
+    ) {
+        let root = invocation.target.timeline;
         let caller = match *self {
             Self::Outcome { id: OutcomeId::Numbered { session, number }, .. } => Caller::Numbered { session, number },
             Self::Outcome { id: OutcomeId::Keyed(_), .. } => Caller::Keyed(idempotency_key),
@@ -165,7 +193,7 @@ impl Claim {
                 root,
                 object: invocation.target.object,
                 method: Key::from(invocation.method.as_bytes()),
-                error: verdict.as_ref().err().map(|failure| failure.code),
+                error: failure.map(|failure| failure.code),
                 details: if timeline == root { std::mem::take(&mut root_origin) } else { origin.clone() },
             });
             for sending in &mut footprint.sends {
@@ -174,6 +202,16 @@ impl Claim {
             }
         }
     }
+}
+
+/// Makes a `footprint` of [`Claim::record_undefined`] fit for being prepared. It changes no other.
+pub(crate) fn restore_result_row(footprint: &mut Footprint) {
+    let Some(write) = footprint.outcomes.first_mut() else { return };
+    let Some(wall_time_ms) = write.undefined_at_ms.take() else { return };
+    let (key, mut row) = (write.id.get_result_key(), RowFootprint { base: RowBase::New, ..RowFootprint::default() });
+    let result = StoredResult::from_undefined(wall_time_ms, write.outcome.request);
+    row.write_cell(&[], Write::Put(Some(encode_cell(&result)[..].into())));
+    footprint.rows.insert(footprint.rows.partition_point(|(other, _)| *other < key), (key, row));
 }
 
 /// Ignores the order of the members of objects, which many JSON libraries do not keep.

@@ -18,17 +18,43 @@ pub(crate) fn encode_cell(value: &impl Serialize) -> Vec<u8> {
 /// # Panics
 /// If the cell is not a `T` of this format. The log and the store have checksums, so that is a version mismatch.
 pub(crate) fn decode_cell<T: DeserializeOwned>(cell: &[u8]) -> T {
+    decode_cell_prefix(cell).0
+}
+
+/// Like [`decode_cell`], and also returns the bytes that follow the value.
+pub(crate) fn decode_cell_prefix<T: DeserializeOwned>(cell: &[u8]) -> (T, &[u8]) {
     let type_name = std::any::type_name::<T>();
     match cell.split_first() {
         Some((&FORMAT_VERSION, body)) => {
-            postcard::from_bytes(body).unwrap_or_else(|error| panic!("stored {type_name} is malformed: {error}"))
+            postcard::take_from_bytes(body).unwrap_or_else(|error| panic!("stored {type_name} is malformed: {error}"))
         }
         _ => panic!("stored {type_name} has format_version={:?}, expected {FORMAT_VERSION}", cell.first()),
     }
 }
 
 pub(crate) fn encode_row(value: &impl Serialize) -> Row {
-    Row::from_value(&encode_cell(value))
+    build_row(|cell| append_encoded(cell, value))
+}
+
+/// Returns the row whose cell has the format version, and then what `append_body` appends.
+#[inline]
+pub(crate) fn build_row(append_body: impl FnOnce(&mut Vec<u8>)) -> Row {
+    Row::build_value(|cell| {
+        cell.push(FORMAT_VERSION);
+        append_body(cell);
+    })
+}
+
+/// `parts` must have `LENGTH` bytes in all. Unlike a chain of suffixes, it copies the key once.
+#[inline(always)]
+pub(crate) fn concatenate_key<const LENGTH: usize>(parts: &[&[u8]]) -> Key {
+    let (mut bytes, mut offset) = ([0; LENGTH], 0);
+    for part in parts {
+        bytes[offset..offset + part.len()].copy_from_slice(part);
+        offset += part.len();
+    }
+    debug_assert_eq!(offset, LENGTH);
+    Key::from(&bytes[..])
 }
 
 /// Returns the absent row for `None`.
@@ -50,9 +76,14 @@ pub fn decode_stored_message(key: &Key, row: &Row) -> Option<Message> {
     }
 }
 
-pub(crate) fn get_attempt_key(space: KeySpace, attempt: AttemptId) -> Key {
-    let key = Key::new(space).with_suffix(&attempt.start.0.to_be_bytes());
-    key.with_suffix(&attempt.executor.0.to_be_bytes()).with_suffix(&attempt.incarnation.to_be_bytes())
+#[inline]
+pub(crate) fn get_attempt_key(space: KeySpace, AttemptId { start, executor, incarnation }: AttemptId) -> Key {
+    concatenate_key::<{ 1 + size_of::<AttemptId>() }>(&[
+        &[space as u8],
+        &start.0.to_be_bytes(),
+        &executor.0.to_be_bytes(),
+        &incarnation.to_be_bytes(),
+    ])
 }
 
 /// Returns the byte that follows the result of [`get_attempt_key`] in `key`.

@@ -301,8 +301,9 @@ impl Transactions {
             this.sequencers.run_batch(&mut this.leaders, &mut this.services, host)
         });
         // New turns themselves lengthen the next wait, so a proportional limit on them would grow to its maximum.
-        let (mut started_count, max_started_count) = (0, MAX_RUN_STEPS * scale.isqrt() as usize);
-        self.run_steps(host, MAX_RUN_TIME, scale, |this, host| {
+        let (mut started_count, max_started_count) =
+            (0, MAX_RUN_STEPS * scale.isqrt() as usize - self.executor.direct_turns.count);
+        self.run_steps(host, MAX_RUN_TIME.saturating_sub(self.executor.direct_turns.busy_time), scale, |this, host| {
             if !this.executor.has_resumed_turn() {
                 if started_count == max_started_count {
                     return false;

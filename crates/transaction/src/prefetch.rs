@@ -7,7 +7,7 @@ use std::mem;
 
 use smallvec::SmallVec;
 use vatline_model::{
-    Key, RowAddress, TimelineId,
+    Key, RowAddress, TimelineId, TransactionId,
     prefetch::{PREFETCH_GROUP_SIZE, prefetch_value},
 };
 
@@ -16,6 +16,7 @@ use crate::{
     claim::Claim,
     context::Context,
     leader::Leader,
+    outcomes::OutcomeId,
     store_reads::LeaderStep,
     wire::{Body, Routed},
 };
@@ -42,7 +43,14 @@ impl Transactions {
         mem::take(&mut self.inputs.loaded_steps).into_iter().for_each(|step| self.run_loaded_step(host, step));
         let (mut messages, mut requests) = (mem::take(&mut self.inputs.messages), mem::take(&mut self.inputs.requests));
         self.drain_in_groups(host, &mut messages, Self::prefetch_messages, Self::dispatch);
-        self.drain_in_groups(host, &mut requests, Self::prefetch_requests, Self::handle_or_hold_request);
+        if !requests.is_empty() {
+            self.dispatch_waiting_loopback(host);
+        }
+        self.drain_in_groups(host, &mut requests, Self::prefetch_requests, |this, host, request| {
+            this.handle_or_hold_request(host, request);
+            // A call that has run at once takes the locks of this node before the next one looks at them.
+            this.dispatch_loopback(host);
+        });
         (self.inputs.messages, self.inputs.requests) = (messages, requests);
     }
 
@@ -108,7 +116,19 @@ impl Transactions {
             _ => None,
         });
         let leaders = self.prefetch_leaders(timelines.clone());
-        if !leaders.is_empty() {
+        if self.executor.has_room_for_direct_turn() {
+            let mut rows = RowList::new();
+            for (_, request) in requests {
+                let ClientRequest::Call { id, target, .. } = request else { continue };
+                rows.push(RowAddress { timeline: target.timeline, key: Key::from_object(target.object) });
+                if let TransactionId::Numbered { session, number } = *id {
+                    let key = OutcomeId::Numbered { session, number }.get_outcome_key();
+                    rows.push(RowAddress { timeline: target.timeline, key });
+                }
+            }
+            host.timelines.prefetch_rows(&rows);
+            leaders.into_iter().for_each(Leader::prefetch_queues);
+        } else if !leaders.is_empty() {
             host.timelines.prefetch_timelines(&timelines.collect::<SmallVec<[_; PREFETCH_GROUP_SIZE]>>());
         }
     }

@@ -10,7 +10,13 @@ fn one_timeline_call_has_bounded_work() {
         Marketplace::new(9, false).measure_work(BUSY_INTERVAL, |sale| Request::call(sale.right, "recordPlay", []));
     assert_work_within_bounds(
         work,
-        Work { allocation_count: 43, allocated_bytes: 24_500, logged_bytes: 1_450, sent_bytes: 1_000 },
+        Work {
+            allocation_count: 35,
+            allocated_bytes: 20_000,
+            logged_bytes: 1_200,
+            sent_bytes: 830,
+            execution_percent: 100,
+        },
     );
 }
 
@@ -19,7 +25,13 @@ fn ordinary_purchase_has_bounded_work() {
     let work = Marketplace::new(9, false).measure_work(10 * TRIP_TIME, create_purchase);
     assert_work_within_bounds(
         work,
-        Work { allocation_count: 470, allocated_bytes: 187_000, logged_bytes: 10_000, sent_bytes: 8_500 },
+        Work {
+            allocation_count: 402,
+            allocated_bytes: 160_000,
+            logged_bytes: 9_900,
+            sent_bytes: 8_350,
+            execution_percent: 102,
+        },
     );
 }
 
@@ -28,7 +40,13 @@ fn hot_purchase_has_bounded_work() {
     let work = Marketplace::new(9, true).measure_work(HOT_INTERVAL, create_purchase);
     assert_work_within_bounds(
         work,
-        Work { allocation_count: 440, allocated_bytes: 195_000, logged_bytes: 9_300, sent_bytes: 8_800 },
+        Work {
+            allocation_count: 380,
+            allocated_bytes: 172_000,
+            logged_bytes: 8_800,
+            sent_bytes: 8_300,
+            execution_percent: 202,
+        },
     );
 }
 

@@ -40,6 +40,8 @@ pub struct Work {
     pub allocated_bytes: u64,
     pub logged_bytes: u64,
     pub sent_bytes: u64,
+    /// At the root and at a sequencer, for 100 transactions.
+    pub execution_percent: u64,
 }
 
 struct Label {
@@ -131,11 +133,12 @@ impl Marketplace {
             self.run_requests(request_count, interval, create_request);
             self.runner.run_for(CLEANUP_TIME);
             let [count, bytes] = ALLOCATION_TOTALS.get();
-            [count, bytes, self.runner.cluster.logged_bytes, self.runner.cluster.sent_bytes]
+            let execution_count = self.runner.count_traffic().unwrap().execution_count;
+            [count, bytes, self.runner.cluster.logged_bytes, self.runner.cluster.sent_bytes, 100 * execution_count]
         });
-        let [allocation_count, allocated_bytes, logged_bytes, sent_bytes] =
+        let [allocation_count, allocated_bytes, logged_bytes, sent_bytes, execution_percent] =
             std::array::from_fn(|index| (loaded[index] - initial[index]) / u64::from(request_count));
-        Work { allocation_count, allocated_bytes, logged_bytes, sent_bytes }
+        Work { allocation_count, allocated_bytes, logged_bytes, sent_bytes, execution_percent }
     }
 
     pub fn measure_cost(
@@ -225,8 +228,9 @@ pub fn assert_within_bounds(actual: Cost, max: Cost) {
 #[track_caller]
 pub fn assert_work_within_bounds(actual: Work, max: Work) {
     println!("{actual:?}");
-    let [counts, max_counts] =
-        [&actual, &max].map(|work| [work.allocation_count, work.allocated_bytes, work.logged_bytes, work.sent_bytes]);
+    let [counts, max_counts] = [&actual, &max].map(|work| {
+        [work.allocation_count, work.allocated_bytes, work.logged_bytes, work.sent_bytes, work.execution_percent]
+    });
     let is_within_bounds = counts.iter().zip(max_counts).all(|(count, max)| (max * 3 / 4..=max).contains(count));
     assert!(is_within_bounds, "actual={actual:?} must be from 75 to 100% of max={max:?}");
 }

@@ -16,6 +16,21 @@ fn create_query(sale: Sale) -> Request {
 }
 
 #[test]
+fn query_has_bounded_work() {
+    let work = Marketplace::new(9, false).measure_work(10 * TRIP_TIME, create_query);
+    assert_work_within_bounds(
+        work,
+        Work {
+            allocation_count: 205,
+            allocated_bytes: 64_000,
+            logged_bytes: 135,
+            sent_bytes: 1_150,
+            execution_percent: 200,
+        },
+    );
+}
+
+#[test]
 fn query_has_bounded_cost() {
     let cost = measure_isolated_cost(create_query);
     assert_within_bounds(cost, Cost { trip_count: 10.0, frame_count: 37.0, entry_count: 0.0 });

@@ -62,6 +62,19 @@ pub(crate) struct FlowId {
     pub class: WorkClass,
 }
 
+#[derive(Default)]
+struct MeanCost {
+    seconds: f64,
+    sample_count: u32,
+}
+
+impl MeanCost {
+    fn add_sample(&mut self, cost: Duration) {
+        self.sample_count = MAX_SAMPLE_COUNT.min(self.sample_count + 1);
+        self.seconds += (cost.as_secs_f64() - self.seconds) / f64::from(self.sample_count);
+    }
+}
+
 struct Entry<T> {
     item: T,
     /// The age of the backlog at its arrival.
@@ -145,9 +158,8 @@ pub(crate) struct FairQueue<T> {
     observed_cost: f64,
     /// The assumed cost of an entry whose flow has run nothing yet: the mean of the first turns of recent flows.
     initial_cost: f64,
-    /// The mean cost of the recent cheap turns of all flows, in seconds.
-    cheap_cost: f64,
-    cheap_sample_count: u32,
+    /// The mean cost of the recent cheap turns of all flows.
+    cheap_cost: MeanCost,
     /// The time since the queue was last empty, without stalls.
     backlog_age: Duration,
     reviewed_at: Duration,
@@ -175,8 +187,7 @@ impl<T> FairQueue<T> {
             queued_cost: 0.0,
             observed_cost: 0.0,
             initial_cost: 0.0,
-            cheap_cost: 0.0,
-            cheap_sample_count: 0,
+            cheap_cost: MeanCost::default(),
             backlog_age: Duration::ZERO,
             reviewed_at: Duration::ZERO,
             first_refusal_at: Duration::MAX,
@@ -370,10 +381,9 @@ impl<T> FairQueue<T> {
     pub fn charge_flow(&mut self, id: FlowId, mut cost: Duration) {
         let flow = self.flows.entry(id).or_insert_with(|| Flow::new(self.virtual_time - MAX_CREDIT, self.initial_cost));
         if cost.as_secs_f64() < MAX_CHEAP_COST {
-            self.cheap_sample_count = MAX_SAMPLE_COUNT.min(self.cheap_sample_count + 1);
-            self.cheap_cost += (cost.as_secs_f64() - self.cheap_cost) / f64::from(self.cheap_sample_count);
+            self.cheap_cost.add_sample(cost);
             if flow.sample_count < COLD_TURN_COUNT {
-                cost = Duration::from_secs_f64(self.cheap_cost);
+                cost = Duration::from_secs_f64(self.cheap_cost.seconds);
             }
         }
         let is_first = flow.sample_count == 0;
@@ -384,6 +394,16 @@ impl<T> FairQueue<T> {
         self.queued_cost += change * flow.len() as f64;
         if is_first {
             self.initial_cost += (cost.as_secs_f64() - self.initial_cost) * INITIAL_COST_WEIGHT;
+        }
+    }
+
+    /// Like [`Self::charge_flow`], for a turn that has run while the queue was empty. A cheap one leaves no debt, and needs no flow.
+    pub fn charge_direct_turn(&mut self, id: FlowId, cost: Duration) {
+        if cost.as_secs_f64() < MAX_CHEAP_COST {
+            self.cheap_cost.add_sample(cost);
+            self.initial_cost += (self.cheap_cost.seconds - self.initial_cost) * INITIAL_COST_WEIGHT;
+        } else {
+            self.charge_flow(id, cost);
         }
     }
 

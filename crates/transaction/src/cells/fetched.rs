@@ -11,6 +11,20 @@ use super::{Footprints, RowSource, limits::FetchAccount};
 /// A leader reads no further row for a fetch that has reached this cost.
 pub(crate) const MAX_FETCH_COST: usize = 2048;
 
+/// The upgrades that a transaction has required and that have aborted, by their arguments.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct FailedUpgrades(Option<Arc<BTreeMap<Bytes, Failure>>>);
+
+impl FailedUpgrades {
+    pub fn is_empty(&self) -> bool {
+        self.0.is_none()
+    }
+
+    pub fn insert(&mut self, arguments: Bytes, failure: Failure) {
+        Arc::make_mut(self.0.get_or_insert_default()).insert(arguments, failure);
+    }
+}
+
 /// Copies of rows. They may be stale and mutually inconsistent, unless they belong to a query.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Fetched {
@@ -18,9 +32,8 @@ pub struct Fetched {
     pub(crate) scans: BTreeMap<(TimelineId, Scan), Vec<(Key, Row)>>,
     /// Spare vats, each with the replica count that was asked for.
     pub(crate) vats: Vec<(Option<u8>, TimelineId)>,
-    /// The upgrades that the transaction has required and that have aborted, by their arguments.
     #[serde(skip)]
-    pub(crate) failed_upgrades: Arc<BTreeMap<Bytes, Failure>>,
+    pub(crate) failed_upgrades: FailedUpgrades,
     #[serde(skip)]
     pub(crate) account: FetchAccount,
 }
@@ -89,7 +102,7 @@ impl Fetched {
 
 impl RowSource for Fetched {
     fn find_upgrade_failure(&self, arguments: &[u8]) -> Option<&Failure> {
-        self.failed_upgrades.get(arguments)
+        self.failed_upgrades.0.as_ref()?.get(arguments)
     }
 
     fn get_row(&mut self, address: &RowAddress) -> Option<Row> {

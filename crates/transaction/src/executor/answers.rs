@@ -3,7 +3,12 @@
 use vatline_model::{ErrorCode, Failure, client::ResponseBody};
 
 use super::{Call, Executor, Kind, Origin, Phase, Query, Transaction};
-use crate::{channel::ChannelId, claim::Claim, context::Context, outcomes::Verdict};
+use crate::{
+    channel::ChannelId,
+    claim::Claim,
+    context::Context,
+    outcomes::{OutcomeId, Verdict},
+};
 
 /// Whether an answer can leave now.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -126,8 +131,17 @@ impl Executor {
         self.slow_calls.record_end(context.host, context.services, &transaction);
         let mut timing = transaction.end_timing(context, &body);
         self.abandon_job(context, &mut transaction);
+        let is_overload = matches!(&body, ResponseBody::Refused(failure) if failure.code == ErrorCode::Overloaded);
+        if let Some(Call {
+            claim: Claim::Outcome { id: OutcomeId::Numbered { session, .. }, .. },
+            acknowledged_numbers,
+            ..
+        }) = transaction.as_call()
+            && !(acknowledged_numbers.is_empty() || is_overload)
+        {
+            self.acknowledge_results(context, transaction.get_root(), *session, acknowledged_numbers);
+        }
         if !is_decided {
-            let is_overload = matches!(&body, ResponseBody::Refused(failure) if failure.code == ErrorCode::Overloaded);
             self.undecided_calls.record_call(context.host.now.monotonic, &transaction, is_overload);
         }
         self.resume_repeats(&transaction);

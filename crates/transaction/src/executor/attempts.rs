@@ -194,7 +194,7 @@ impl Executor {
             context.services.clock.observe(context.host.now, timestamp);
         }
         let announcement = initiator.into_announcement();
-        for timeline in descriptor.iter().flat_map(|descriptor| descriptor.participants.to_vec()) {
+        for timeline in descriptor.iter().flat_map(|descriptor| descriptor.participants.iter()) {
             context.services.router.send_request(context.host, timeline, Request::Commit(announcement.clone()), false);
         }
         let mut transaction = self.waiting.remove(&owner).expect("the owner of an attempt waits for it");

@@ -47,6 +47,8 @@ pub(super) struct Call {
     pub next_stage: Stage,
     /// Empty unless the caller chose the id. The claim has only its digest.
     pub idempotency_key: String,
+    /// The numbers of its session whose results its client has received. They are deleted with its commit or its end.
+    pub acknowledged_numbers: Vec<u64>,
     /// An attempt that included it may still commit.
     pub is_in_doubt: bool,
     /// An execution has exceeded a limit, and none has returned since. The next one confirms that even after the deadline,
@@ -71,6 +73,7 @@ impl Call {
             claim,
             next_stage: Stage::Deduplicate,
             idempotency_key: String::new(),
+            acknowledged_numbers: Vec::new(),
             is_in_doubt: false,
             is_confirming_limit: false,
             pending_commit: None,

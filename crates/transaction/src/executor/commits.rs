@@ -7,6 +7,7 @@ use vatline_model::{Failure, Row, RowAddress};
 use super::{Executor, Origin, Phase, Transaction, answers::Durability, stages::Completion};
 use crate::{
     cells::{Footprint, Footprints},
+    claim::restore_result_row,
     context::Context,
     leader::Freshness,
     outcomes::Verdict,
@@ -47,7 +48,16 @@ impl Executor {
         }
         let Completion { verdict, mut workspace, freshness } = completion;
         let (call, invocation) = (transaction.as_call().expect("a query does not commit"), &transaction.invocation);
-        call.claim.record_verdict(context.host.engine, &mut workspace, invocation, &call.idempotency_key, &verdict);
+        let (claim, key) = (call.claim, &call.idempotency_key);
+        // The row of a result is also the lock on its id, which a call needs only if it has waited since its deduplication.
+        if freshness == Freshness::Current
+            && claim.needs_no_result_row(invocation, &verdict)
+            && workspace.is_confined_to(root)
+        {
+            claim.record_undefined(&mut workspace, invocation);
+            return self.commit_in_root(context, transaction, verdict, workspace.into_footprint(false), freshness);
+        }
+        claim.record_verdict(context.host.engine, &mut workspace, invocation, key, &verdict);
         if workspace.is_confined_to(root) {
             let footprint = workspace.into_footprint(freshness == Freshness::Unknown);
             return self.commit_in_root(context, transaction, verdict, footprint, freshness);
@@ -62,19 +72,23 @@ impl Executor {
         context: &mut Context,
         mut transaction: Box<Transaction>,
         verdict: Verdict,
-        footprint: Footprint,
+        mut footprint: Footprint,
         freshness: Freshness,
     ) {
         let (root, priority) = (transaction.get_root(), transaction.priority);
         let leader = context.leaders.get_mut(&root).expect("the caller has checked the epoch");
         let Err(refusal) = leader.check_footprint(context.services, context.host, &footprint, priority, freshness)
         else {
+            if let Some(write) = footprint.outcomes.first_mut() {
+                write.acknowledged_numbers = std::mem::take(&mut transaction.expect_call().acknowledged_numbers);
+            }
             leader.commit_directly(context.services, context.host, &footprint);
             let console_lines = std::mem::take(&mut transaction.console_lines);
             leader.publish_after_commit(context.services, context.host, console_lines);
             context.services.counters.single_timeline_commits_total += u64::from(verdict.is_ok());
             return self.answer_with_verdict(context, transaction, verdict, Durability::Proposed);
         };
+        restore_result_row(&mut footprint);
         let footprints = [(root, Arc::new(footprint))].into();
         match self.find_stream(context, &transaction, &footprints).filter(|_| matches!(refusal, Refusal::Conflict(_))) {
             Some(destination) => self.join_stream(context, transaction, destination, footprints, Vec::new()),

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use vatline_model::{ClusterVersion, ENCODED_UNDEFINED, ErrorCode, Failure, InvocationKind, client::ResponseBody};
+use vatline_model::{ENCODED_UNDEFINED, ErrorCode, Failure, InvocationKind, client::ResponseBody};
 
 use super::{Executor, Transaction, answers::Durability};
 use crate::{
@@ -22,8 +22,7 @@ impl Executor {
         let leader = &context.leaders[&root];
         let answer = match claim {
             Claim::Outcome { id, retention } => {
-                let version = context.host.placement.get_cluster_version();
-                read_recorded_answer(leader.open_outcomes(context.host), &call, id, retention, version)
+                read_recorded_answer(leader.open_outcomes(context.host), &call, id, retention)
             }
             Claim::Inbox { source, position, .. } => {
                 let source = ChannelId::from_position(source, position);
@@ -55,7 +54,6 @@ fn read_recorded_answer(
     transaction: &Transaction,
     id: OutcomeId,
     retention: Retention,
-    version: ClusterVersion,
 ) -> Option<ResponseBody> {
     let outcome = outcomes.find_outcome(&id)?;
     if retention == Retention::Cancellation {
@@ -73,9 +71,8 @@ fn read_recorded_answer(
         Some(Ok(result)) => ResponseBody::Committed { result: Some(result), is_retained },
         Some(Err(failure)) => ResponseBody::Aborted { failure, is_retained },
         None if outcome.is_committed => {
-            // Release 0.4.0 stores no result of `undefined`, and no release stores that of an upgrade.
-            let may_be_unstored =
-                version == ClusterVersion::FIRST || transaction.invocation.kind == InvocationKind::Upgrade;
+            // An upgrade stores no result.
+            let may_be_unstored = transaction.invocation.kind == InvocationKind::Upgrade;
             let is_undefined = is_acknowledging && may_be_unstored && !outcomes.may_have_expired(&id);
             ResponseBody::Committed {
                 result: is_undefined.then_some(Bytes::from_static(ENCODED_UNDEFINED)),

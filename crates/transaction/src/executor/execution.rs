@@ -1,6 +1,6 @@
 //! The stage in which a transaction runs its method, and the choice of the stage that follows.
 
-use vatline_model::{Execution, InvocationKind, Lane, RowAddress, TimelineId};
+use vatline_model::{Execution, InvocationKind, Key, Lane, Row, RowAddress, TimelineId};
 
 use super::{Executor, Guessing, Phase, Transaction, reads::Reads, source::LocalSource, stages::Completion};
 use crate::{
@@ -11,6 +11,12 @@ use crate::{
     leader::Freshness,
     router::Health,
 };
+
+/// Returns `None` unless `call` invokes a method, and the row of its object is in memory.
+fn find_target_row(context: &mut Context, call: &Transaction) -> Option<Row> {
+    let target = Some(call.invocation.target).filter(|_| call.invocation.kind == InvocationKind::Call)?;
+    context.host.timelines.try_read_row(target.timeline, &Key::from_object(target.object)).ok()
+}
 
 impl Executor {
     /// `freshness` is that of its deduplication. Unless it is current, a commit in the root alone checks the id again.
@@ -33,9 +39,34 @@ impl Executor {
             self.start_job(context, call)
         } else if call.reads.snapshot_read.is_some() {
             self.execute_on_snapshot(context, call)
+        } else if let Some(needs) = self.plan_fetch(context, &call) {
+            let timelines = needs.rows.keys().map(|address| address.timeline);
+            let Some(mut call) = self.acquire_leaders(context, call, timelines) else { return };
+            call.reads.has_planned_fetch = true;
+            self.fetch(context, call, needs)
         } else {
             self.execute_on_latest_rows(context, call, claim, freshness)
         }
+    }
+
+    /// Returns the rows that the first execution of `call` would only find out that it needs.
+    fn plan_fetch(&self, context: &mut Context, call: &Transaction) -> Option<Needs> {
+        (call.reads.round == 0 && call.reads.guessing == Guessing::Allowed).then_some(())?;
+        let plan = self.fetch_plans.find_plan(call.deploy?, &call.invocation)?;
+        let mut needs = Needs::default();
+        for address in plan.list_addresses(&call.invocation, &find_target_row(context, call)?) {
+            // The votes of a stream bring the rows.
+            if self.hot_hints.get_sequencer(context.host.now, &address).is_some() {
+                return None;
+            } else if !context.leaders.contains_key(&address.timeline) {
+                needs.rows.insert(address, false);
+            }
+        }
+        Some(needs).filter(|needs| !needs.is_empty())
+    }
+
+    fn uses_hot_row(&self, context: &Context, workspace: &Workspace) -> bool {
+        workspace.iter_row_footprints().any(|(address, row)| self.find_row_stream(context, address, row).is_some())
     }
 
     /// Returns the transaction if its client still waits, and this node has the code that it must run.
@@ -120,6 +151,10 @@ impl Executor {
         if call.probe_execution(context, &execution, &workspace) {
             return self.wait_for_rows(context, call);
         }
+        if std::mem::take(&mut call.reads.has_planned_fetch) && matches!(execution, Execution::Returned(_)) {
+            let was_needed = self.guesses.has_read_varying_cell(&workspace) && !self.uses_hot_row(context, &workspace);
+            self.fetch_plans.record_outcome(&call.invocation, was_needed);
+        }
         if !workspace.guessed_objects.is_empty() {
             let can_fetch = call.reads.incomplete_count == 0 && call.reads.is_prefetching;
             let missing = self.check_guesses(context, &execution, &workspace);
@@ -131,6 +166,9 @@ impl Executor {
             if missing.is_empty() {
                 call.reads.guessing = Guessing::Used;
             } else {
+                if let Some((deploy, target)) = call.deploy.zip(find_target_row(context, &call)) {
+                    self.fetch_plans.record_missing_rows(deploy, &call.invocation, &target, &missing);
+                }
                 workspace.needs = Needs::default();
                 workspace.needs.rows.extend(missing.into_iter().map(|address| (address, false)));
                 execution = Execution::Incomplete;
@@ -175,11 +213,8 @@ impl Executor {
             |&timeline: &_| context.services.router.check_health(context.host, timeline) == Health::Healthy;
         let is_complete = matches!(execution, Execution::Returned(_));
         (is_complete && workspace.list_timelines().iter().all(is_healthy)).then_some(())?;
-        let is_streamed = || {
-            workspace.iter_row_footprints().any(|(address, row)| self.find_row_stream(context, address, row).is_some())
-        };
         let uncertain = self.guesses.list_uncertain_objects(workspace)?;
-        Some(if uncertain.is_empty() || is_streamed() { Vec::new() } else { uncertain })
+        Some(if uncertain.is_empty() || self.uses_hot_row(context, workspace) { Vec::new() } else { uncertain })
     }
 
     pub(super) fn handle_execution(

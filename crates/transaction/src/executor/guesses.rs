@@ -104,6 +104,15 @@ impl Guesses {
         (workspace.get_written_byte_count() <= MAX_WRITTEN_BYTES).then_some(addresses)
     }
 
+    /// Returns true if the execution has read a fetched cell that a guess would not have had.
+    pub fn has_read_varying_cell(&self, workspace: &Workspace) -> bool {
+        workspace.remote_objects.iter().any(|(address, class)| {
+            let is_varying = |column| self.samples.get(class).is_none_or(|sample| !sample.is_common(column));
+            let mut cells = workspace.get_row_footprint(address).into_iter().flat_map(|row| &row.cells);
+            cells.any(|cell| cell.is_read && is_varying(&cell.column))
+        })
+    }
+
     pub fn record_success(&mut self, method: &str) {
         if !self.backoffs.is_empty() {
             self.backoffs.remove(method);

@@ -10,6 +10,7 @@ mod call;
 mod commits;
 mod deduplication;
 mod execution;
+mod fetch_plans;
 mod fetch_window;
 mod fetching;
 mod guesses;
@@ -88,6 +89,7 @@ pub(crate) struct Executor {
     seeds: BufReader<blake3::OutputReader>,
     /// Transactions that have not run yet, and resumed ones whose vat has exceeded its share.
     turns: FairQueue<QueuedTurn>,
+    pub direct_turns: scheduling::DirectTurns,
     jobs: JobQueue,
     /// The latest handler that has started although memory was exhausted.
     draining_handler: Option<TaskId>,
@@ -102,12 +104,13 @@ pub(crate) struct Executor {
     /// Counts the running upgrades beyond the first of each requester.
     extra_upgrades: ByteShare,
     undecided_calls: undecided_calls::UndecidedCalls,
-    attempts: BTreeMap<AttemptId, Attempt>,
+    attempts: FxHashMap<AttemptId, Attempt>,
     large_attempts: large_attempts::LargeAttempts,
     fetch_window: fetch_window::FetchWindow,
     streamed_attempts: FxHashMap<AttemptId, TaskId>,
     pub hot_hints: HotHints,
     guesses: Guesses,
+    fetch_plans: fetch_plans::FetchPlans,
     limits: Limits,
     large_commits: large_commits::LargeCommits,
     /// For small turns while the log is backlogged, so that large writers do not starve quiet vats.
@@ -124,6 +127,7 @@ impl Executor {
             slow_calls: Default::default(),
             seeds: BufReader::with_capacity(SEED_BUFFER_BYTES, seeds),
             turns: create_turn_queue(settings),
+            direct_turns: Default::default(),
             jobs: JobQueue::new(),
             repeat_bytes: ByteShare::default(),
             extra_upgrades: ByteShare::default(),
@@ -133,12 +137,13 @@ impl Executor {
             waiting: FxHashMap::default(),
             resumed: VecDeque::new(),
             originals: BTreeMap::new(),
-            attempts: BTreeMap::new(),
+            attempts: FxHashMap::default(),
             large_attempts: Default::default(),
             fetch_window: Default::default(),
             streamed_attempts: FxHashMap::default(),
             hot_hints: HotHints::default(),
             guesses: Guesses::default(),
+            fetch_plans: Default::default(),
             limits: Limits::default(),
             large_commits: Default::default(),
             log_reserve: ByteReserve::new(

@@ -22,6 +22,8 @@ pub(super) struct Reads {
     /// `pinned_rows` are from a sequencer, which has found the locks of the last submission insufficient.
     pub is_uncovered: bool,
     pub guessing: Guessing,
+    /// Its first execution follows the fetch of its [plan](super::fetch_plans).
+    pub has_planned_fetch: bool,
     /// Distinguishes the replies to successive requests.
     pub round: u32,
     /// The number of incomplete executions since the last conflict.
@@ -45,6 +47,7 @@ impl Reads {
             pinned_rows: BTreeMap::new(),
             is_uncovered: false,
             guessing: Guessing::Allowed,
+            has_planned_fetch: false,
             round: 0,
             incomplete_count: 0,
             is_prefetching: true,
@@ -84,7 +87,7 @@ impl Reads {
             read.clear_reads();
         }
         self.pinned_rows.clear();
-        self.is_uncovered = false;
+        (self.is_uncovered, self.has_planned_fetch) = (false, false);
         self.guessing = Guessing::Ended;
         self.incomplete_count = 0;
     }

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use vatline_model::{
     Epoch, ErrorCode, Failure, Invocation, InvocationKind, Lane, LeaderStatus, Message, Reference, SessionId,
     TimelineId, TransactionId, Urgency,
-    client::{CallKind, MAX_ACKNOWLEDGED_COUNT, ResponseBody},
+    client::{CallKind, ResponseBody},
 };
 
 use super::{Call, Executor, Kind, Origin, Phase, Query, Transaction, background::JobState, reads::Reads};
@@ -36,11 +36,11 @@ impl Executor {
             ClientRequest::Call { kind, id, target, method, arguments, acknowledged, timeout } => {
                 let timeline = target.timeline;
                 let Some(epoch) = context.require_leadership(requester, timeline) else { return };
-                let (retention, session) = match id {
-                    TransactionId::Numbered { session, .. } if kind != CallKind::Retained => {
-                        (Retention::UntilAcknowledged, Some(session))
+                let (retention, acknowledged_numbers) = match id {
+                    TransactionId::Numbered { .. } if kind != CallKind::Retained => {
+                        (Retention::UntilAcknowledged, acknowledged)
                     }
-                    _ => (Retention::UntilExpired, None),
+                    _ => (Retention::UntilExpired, Vec::new()),
                 };
                 let kind = match kind {
                     CallKind::Acknowledging | CallKind::Retained => InvocationKind::Call,
@@ -51,14 +51,10 @@ impl Executor {
                     }
                 };
                 let claim = Claim::Outcome { id: OutcomeId::new(&id, &target), retention };
-                let call = Call::new(Origin::Client(requester), claim).with_id(id);
+                let call = Call { acknowledged_numbers, ..Call::new(Origin::Client(requester), claim).with_id(id) };
                 let target = Target { kind, reference: target, method, arguments };
                 let transaction = self.create_transaction(context, epoch, target, Kind::Call(call), timeout);
-                if self.admit_transaction(context, transaction)
-                    && let Some(session) = session
-                {
-                    self.acknowledge_results(context, timeline, session, &acknowledged);
-                }
+                self.admit_call(context, transaction);
             }
             ClientRequest::Query { target, method, arguments, timeout } => {
                 let target = Target { kind: InvocationKind::Query, reference: target, method, arguments };
@@ -153,7 +149,7 @@ impl Executor {
         self.admit_transaction(context, transaction);
     }
 
-    fn acknowledge_results(
+    pub(super) fn acknowledge_results(
         &mut self,
         context: &mut Context,
         timeline: TimelineId,
@@ -161,9 +157,7 @@ impl Executor {
         numbers: &[u64],
     ) {
         let Some(leader) = context.leaders.get_mut(&timeline).filter(|_| !numbers.is_empty()) else { return };
-        for &number in numbers.iter().take(MAX_ACKNOWLEDGED_COUNT) {
-            leader.open_outcomes(context.host).acknowledge_result(&OutcomeId::Numbered { session, number });
-        }
+        leader.open_outcomes(context.host).acknowledge_results(session, numbers);
         leader.request_commit(context.services, context.host, Urgency::Deferred);
     }
 

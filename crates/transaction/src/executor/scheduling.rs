@@ -6,7 +6,7 @@ use vatline_model::{ErrorCode, Failure, Lane, OverloadScope};
 
 use super::{Executor, Kind, Origin, Query, Transaction};
 use crate::{
-    Host, Settings,
+    Host, MAX_RUN_STEPS, MAX_RUN_TIME, Settings,
     admission::{AdmissionRule, BURST_ALLOWANCE, FairQueue, FlowId, Overload, REVIEW_INTERVAL, Resource, WorkClass},
     claim::Claim,
     context::Context,
@@ -21,6 +21,14 @@ const MAX_SMALL_ARGUMENT_BYTES: usize = 4096;
 pub(super) const LOG_RESERVE_BYTES: usize = 4 << 20;
 /// For the outcome and the record.
 const TURN_LOG_BYTES: usize = 1 << 10;
+
+/// The calls that have started in the current run without entering the queue.
+#[derive(Debug, Default)]
+pub(crate) struct DirectTurns {
+    pub count: usize,
+    /// The time of the engine.
+    pub busy_time: Duration,
+}
 
 pub(super) enum QueuedTurn {
     New(Box<Transaction>),
@@ -64,8 +72,33 @@ impl Transaction {
 }
 
 impl Executor {
-    /// Queues a new transaction, and returns false if it is refused instead.
-    pub(super) fn admit_transaction(&mut self, context: &mut Context, transaction: Box<Transaction>) -> bool {
+    /// Returns true if nothing waits to run, and the limits of the current run have room.
+    pub(crate) fn has_room_for_direct_turn(&self) -> bool {
+        self.turns.len() == 0
+            && self.direct_turns.count + self.resumed.len() < MAX_RUN_STEPS
+            && self.direct_turns.busy_time <= MAX_RUN_TIME
+    }
+
+    /// Runs a client's call at once if the queue would have no other to choose.
+    pub(super) fn admit_call(&mut self, context: &mut Context, call: Box<Transaction>) {
+        let flow = call.get_flow();
+        let is_direct = self.has_room_for_direct_turn()
+            && self.waiting.len() < context.services.settings.max_running_transactions
+            && self.limits.has_room(Resource::Turns)
+            && !context.host.timelines.is_backlogged(flow.timeline);
+        if !is_direct {
+            return self.admit_transaction(context, call);
+        }
+        let start = context.host.engine.get_busy_time();
+        let cost = self.run_turn(context, call);
+        self.direct_turns.count += 1;
+        self.direct_turns.busy_time += context.host.engine.get_busy_time() - start;
+        self.limits.record_turn();
+        self.turns.charge_direct_turn(flow, cost);
+    }
+
+    /// Queues a new transaction, or refuses it.
+    pub(super) fn admit_transaction(&mut self, context: &mut Context, transaction: Box<Transaction>) {
         let (flow, memory) = (transaction.get_flow(), &context.services.settings.memory);
         // Its arguments would hold the memory that it waits for.
         let is_short_of_memory =
@@ -73,17 +106,15 @@ impl Executor {
         let turn = QueuedTurn::New(transaction);
         if is_short_of_memory && flow.class != WorkClass::Message {
             self.refuse_turn(context, turn, Overload::default());
-            return false;
         } else if let Err((turn, overload)) = self.turns.offer(flow, turn) {
             self.refuse_turn(context, turn, overload);
-            return false;
         }
-        true
     }
 
     /// Refuses the queued turns and jobs that can no longer start in time. It precedes the inputs of each run.
     pub(crate) fn review_queues(&mut self, context: &mut Context) {
         self.next_review_at = context.host.now.monotonic + REVIEW_INTERVAL;
+        self.direct_turns = DirectTurns::default();
         for (turn, overload) in self.turns.begin_review(context.host.now.monotonic) {
             self.refuse_turn(context, turn, overload);
         }

@@ -7,7 +7,7 @@
 //! The requester has been admitted, so no queue refuses its upgrades. It keeps its stream, whose sequencer upgrades the objects
 //! of its own timeline.
 
-use std::{io::Read, sync::Arc, time::Duration};
+use std::{io::Read, time::Duration};
 
 use bytes::Bytes;
 use vatline_model::{
@@ -186,7 +186,7 @@ impl Executor {
             }
             ResponseBody::Aborted { failure, .. } => {
                 upgrades.has_verdict = true;
-                Arc::make_mut(&mut requester.reads.cache.failed_upgrades).insert(arguments, failure);
+                requester.reads.cache.failed_upgrades.insert(arguments, failure);
             }
             _ => return self.interrupt(context, requester),
         }

@@ -4,23 +4,27 @@
 //! session's head row, which each of its turns rewrites. Older ones move to archive rows, so that the head stays small
 //! however many aborts interrupt the runs. An archive row's key ends in its highest number, and it holds every archived
 //! run above the row before it, so a lookup reads at most one.
+//!
+//! Most calls stay in their root and return `undefined`. Until its acknowledgement, the head lists such a call, so that no result
+//! row is written and deleted. The oldest of a full list gets its row after all, and can then expire.
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use vatline_model::{
-    Failure, Key, KeyRange, KeySpace, OBJECT_SCOPED_KEY_PREFIX, Reference, Row, Scan, SessionId, TimelineId, Timelines,
-    TransactionId,
+    ENCODED_UNDEFINED, Failure, Key, KeyRange, KeySpace, OBJECT_SCOPED_KEY_PREFIX, Reference, Row, Scan, SessionId,
+    TimelineId, Timelines, TransactionId, append_encoded, client::MAX_ACKNOWLEDGED_COUNT, decode_sequence,
 };
 
 use crate::{
     cells::Digest,
-    codec::{decode_row, encode_row},
+    codec::{build_row, concatenate_key, decode_cell_prefix, decode_row, encode_row},
     store_reads::RowLoads,
 };
 
 const NUMBERED_TAG: u8 = 0;
 const KEYED_TAG: u8 = 1;
+const MAX_UNDEFINED_RESULT_COUNT: usize = 4;
 
 /// The encoded result of a transaction, or the reason why it aborted.
 pub(crate) type Verdict = Result<Bytes, Failure>;
@@ -57,21 +61,28 @@ impl OutcomeId {
 
     /// Returns the key of the result row, which is also the lock on this id.
     pub fn get_result_key(&self) -> Key {
+        let prefix = self.get_prefix(KeySpace::Result);
         match self {
-            Self::Numbered { number, .. } => self.get_key(KeySpace::Result).with_suffix(&number.to_be_bytes()),
-            Self::Keyed(_) => self.get_key(KeySpace::Result),
+            Self::Numbered { number, .. } => concatenate_key::<26>(&[&prefix, &number.to_be_bytes()]),
+            Self::Keyed(_) => Key::from(&prefix[..]),
         }
     }
 
+    #[inline]
     pub fn get_outcome_key(&self) -> Key {
-        self.get_key(KeySpace::Outcome)
+        Key::from(&self.get_prefix(KeySpace::Outcome)[..])
     }
 
-    fn get_key(&self, space: KeySpace) -> Key {
-        match self {
-            Self::Numbered { session, .. } => Key::new(space).with_suffix(&[NUMBERED_TAG]).with_suffix(&session.0),
-            Self::Keyed(digest) => Key::new(space).with_suffix(&[KEYED_TAG]).with_suffix(&digest.0),
-        }
+    #[inline]
+    fn get_prefix(&self, space: KeySpace) -> [u8; 18] {
+        let (tag, id) = match self {
+            Self::Numbered { session, .. } => (NUMBERED_TAG, &session.0),
+            Self::Keyed(digest) => (KEYED_TAG, &digest.0),
+        };
+        let mut prefix = [space as u8; 18];
+        prefix[1] = tag;
+        prefix[2..].copy_from_slice(id);
+        prefix
     }
 }
 
@@ -86,6 +97,18 @@ pub(crate) struct Outcome {
 pub(crate) struct OutcomeWrite {
     pub id: OutcomeId,
     pub outcome: Outcome,
+    /// The wall time of a call whose result is `undefined`, and has no row. Like the next field, it is only for a direct commit.
+    #[serde(skip)]
+    pub undefined_at_ms: Option<u64>,
+    /// Earlier numbers of the session, whose results are deleted in the same write of its head.
+    #[serde(skip)]
+    pub acknowledged_numbers: Vec<u64>,
+}
+
+impl OutcomeWrite {
+    pub fn new(id: OutcomeId, outcome: Outcome) -> Self {
+        Self { id, outcome, undefined_at_ms: None, acknowledged_numbers: Vec::new() }
+    }
 }
 
 /// The value of a result row.
@@ -94,6 +117,12 @@ pub(crate) struct StoredResult {
     pub wall_time_ms: u64,
     pub request: Option<Digest>,
     pub verdict: Verdict,
+}
+
+impl StoredResult {
+    pub fn from_undefined(wall_time_ms: u64, request: Option<Digest>) -> Self {
+        Self { wall_time_ms, request, verdict: Ok(Bytes::from_static(ENCODED_UNDEFINED)) }
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -112,6 +141,25 @@ struct SessionHead {
     highest_archived: Option<u64>,
     /// The highest number whose result was deleted without an acknowledgement.
     highest_expired: Option<u64>,
+    /// The number and the request of the unacknowledged calls without a result row, oldest first. They follow the other fields
+    /// up to the end of the cell.
+    #[serde(skip)]
+    undefined_results: SmallVec<[(u64, Digest); MAX_UNDEFINED_RESULT_COUNT + 1]>,
+}
+
+impl SessionHead {
+    fn decode(row: &Row) -> Self {
+        let Some((mut head, suffix)) = row.get_value().map(decode_cell_prefix::<Self>) else { return Self::default() };
+        decode_sequence(suffix).for_each(|result| head.undefined_results.push(result));
+        head
+    }
+
+    fn encode(&self) -> Row {
+        build_row(|cell| {
+            append_encoded(cell, self);
+            self.undefined_results.iter().for_each(|result| append_encoded(cell, result));
+        })
+    }
 }
 
 fn insert_run(runs: &mut Runs, run: Run) {
@@ -201,21 +249,36 @@ impl Outcomes<'_> {
     }
 
     pub fn find_result(&mut self, id: &OutcomeId) -> Option<StoredResult> {
+        if let OutcomeId::Numbered { number, .. } = *id
+            && let results = self.read_head(&id.get_outcome_key()).undefined_results
+            && let Some(&(_, request)) = results.iter().find(|(other, _)| *other == number)
+        {
+            return Some(StoredResult::from_undefined(0, Some(request)));
+        }
         decode_row(&self.timelines.read_row(self.timeline, &id.get_result_key()))
     }
 
     /// Returns true if `id` may have had a result that was deleted because of its age.
     pub fn may_have_expired(&mut self, id: &OutcomeId) -> bool {
         let &OutcomeId::Numbered { number, .. } = id else { return true };
-        self.read_head(&id.get_key(KeySpace::Outcome)).highest_expired >= Some(number)
+        self.read_head(&id.get_outcome_key()).highest_expired >= Some(number)
     }
 
     pub fn write_outcome(&mut self, write: &OutcomeWrite, max_run_count: usize) {
-        let key = write.id.get_key(KeySpace::Outcome);
-        let OutcomeId::Numbered { number, .. } = write.id else {
+        let key = write.id.get_outcome_key();
+        let OutcomeId::Numbered { session, number } = write.id else {
             return self.timelines.insert_row(self.timeline, key, encode_row(&write.outcome));
         };
         let mut head = self.read_head(&key);
+        self.delete_results(&mut head, session, &write.acknowledged_numbers);
+        if let Some((wall_time_ms, request)) = write.undefined_at_ms.zip(write.outcome.request) {
+            head.undefined_results.push((number, request));
+            if head.undefined_results.len() > MAX_UNDEFINED_RESULT_COUNT {
+                let (number, request) = head.undefined_results.remove(0);
+                let row = encode_row(&StoredResult::from_undefined(wall_time_ms, Some(request)));
+                self.timelines.insert_row(self.timeline, OutcomeId::Numbered { session, number }.get_result_key(), row);
+            }
+        }
         insert_run(&mut head.runs, Run { first: number, last: number, is_committed: write.outcome.is_committed });
         if head.runs.len() > max_run_count {
             let mut archived: Vec<Run> = head.runs.drain(..max_run_count.div_ceil(2).max(1)).collect();
@@ -226,11 +289,28 @@ impl Outcomes<'_> {
                 self.write_archive_row(&key, &newest);
             }
         }
-        self.timelines.write_row(self.timeline, key, encode_row(&head));
+        self.timelines.write_row(self.timeline, key, head.encode());
     }
 
-    pub fn acknowledge_result(&mut self, id: &OutcomeId) {
-        self.timelines.write_row(self.timeline, id.get_result_key(), Row::default());
+    pub fn acknowledge_results(&mut self, session: SessionId, numbers: &[u64]) {
+        let key = OutcomeId::Numbered { session, number: 0 }.get_outcome_key();
+        let mut head = self.read_head(&key);
+        let listed_count = head.undefined_results.len();
+        self.delete_results(&mut head, session, numbers);
+        if head.undefined_results.len() < listed_count {
+            self.timelines.write_row(self.timeline, key, head.encode());
+        }
+    }
+
+    fn delete_results(&mut self, head: &mut SessionHead, session: SessionId, numbers: &[u64]) {
+        for &number in numbers.iter().take(MAX_ACKNOWLEDGED_COUNT) {
+            if let Some(index) = head.undefined_results.iter().position(|(other, _)| *other == number) {
+                head.undefined_results.remove(index);
+            } else {
+                let key = OutcomeId::Numbered { session, number }.get_result_key();
+                self.timelines.write_row(self.timeline, key, Row::default());
+            }
+        }
     }
 
     pub fn expire_result(&mut self, result_key: Key) {
@@ -240,7 +320,7 @@ impl Outcomes<'_> {
             let key = Key::new(KeySpace::Outcome).with_suffix(&[NUMBERED_TAG]).with_suffix(session);
             let mut head = self.read_head(&key);
             head.highest_expired = head.highest_expired.max(Some(u64::from_be_bytes(*number)));
-            self.timelines.write_row(self.timeline, key, encode_row(&head));
+            self.timelines.write_row(self.timeline, key, head.encode());
         }
         self.timelines.write_row(self.timeline, result_key, Row::default());
     }
@@ -273,7 +353,7 @@ impl Outcomes<'_> {
     }
 
     fn read_head(&mut self, key: &Key) -> SessionHead {
-        decode_row(&self.timelines.read_row(self.timeline, key)).unwrap_or_default()
+        SessionHead::decode(&self.timelines.read_row(self.timeline, key))
     }
 }
 

@@ -59,7 +59,7 @@ impl Timelines for MemoryTimeline {
 
 impl MemoryTimeline {
     fn write_outcome(&mut self, number: u64, is_committed: bool) {
-        let write = OutcomeWrite { id: create_id(number), outcome: Outcome { is_committed, request: None } };
+        let write = OutcomeWrite::new(create_id(number), Outcome { is_committed, request: None });
         Outcomes { timelines: self, timeline: TimelineId(1) }.write_outcome(&write, MAX_RUN_COUNT);
     }
 
@@ -88,6 +88,30 @@ fn a_missing_old_number_reads_one_archive_row() {
     (0..10_000).for_each(|number| timeline.write_outcome(2 * number, true));
     assert_eq!(timeline.find_outcome(1), None);
     assert_eq!(timeline.scanned_row_count, 1);
+}
+
+#[test]
+fn undefined_results_take_rows_only_beyond_the_list_of_the_head() {
+    let mut timeline = MemoryTimeline::default();
+    let mut outcomes = Outcomes { timelines: &mut timeline, timeline: TimelineId(1) };
+    for number in 0..10 {
+        let outcome = Outcome { is_committed: true, request: Some(Digest([number as u8; 16])) };
+        let acknowledged_numbers = if number == 9 { vec![0, 8] } else { Vec::new() };
+        let write = OutcomeWrite { id: create_id(number), outcome, undefined_at_ms: Some(1), acknowledged_numbers };
+        outcomes.write_outcome(&write, MAX_RUN_COUNT);
+    }
+    outcomes.acknowledge_results(SessionId([7; 16]), &[1, 6]);
+    let requests = (0..11).filter_map(|number| outcomes.find_result(&create_id(number))?.request);
+    assert_eq!(Vec::from_iter(requests.map(|digest| digest.0[0])), [2, 3, 4, 5, 7, 9]);
+    let result_rows = timeline.rows.iter().filter(|(key, row)| key.is_in(KeySpace::Result) && !row.is_empty());
+    assert_eq!(result_rows.count(), 3);
+}
+
+#[test]
+fn head_of_an_earlier_release_has_no_undefined_results() {
+    // The run from 0 to 5 has committed, and the result of 2 has expired.
+    let head = SessionHead::decode(&Row::from_value(&[1, 1, 0, 5, 1, 0, 1, 2]));
+    assert_eq!((head.runs[0].last, head.highest_expired, head.undefined_results.len()), (5, Some(2), 0));
 }
 
 proptest! {
