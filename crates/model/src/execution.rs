@@ -275,6 +275,17 @@ pub trait Turn {
     /// Reads one cell. It conflicts only with writes of that cell.
     fn read_cell(&mut self, row: &RowAddress, column: &[u8]) -> Result<Option<CellValue>, NotFetched>;
 
+    /// Follows a [`Self::read_cell`] that has returned [`NotFetched`]. Returns true if the execution may continue as if the cell
+    /// were absent. It is repeated if that is wrong.
+    fn assume_absent_cell(&mut self, _row: &RowAddress, _column: &[u8]) -> bool {
+        false
+    }
+
+    /// Fails until the results of [`Self::assume_absent_cell`] are verified. A wrong value must not steer a loop.
+    fn check_assumptions(&self) -> Result<(), NotFetched> {
+        Ok(())
+    }
+
     /// Reads all cells of a row. It conflicts with every write of the row.
     fn read_row(&mut self, row: &RowAddress) -> Result<Row, NotFetched>;
 

@@ -240,6 +240,7 @@ pub(crate) fn execute_turn(
     source: &mut dyn RowSource,
 ) -> (Execution, Workspace) {
     let mut workspace = Workspace::default();
+    workspace.assumptions.is_allowed = claim.is_some() && invocation.kind == InvocationKind::Call;
     let (wall_time_ms, is_message) = (invocation.wall_time_ms, matches!(claim, Some(Claim::Inbox { .. })));
     let mut turn = WorkspaceTurn { workspace: &mut workspace, source, wall_time_ms, root_object, is_message };
     let required_deploy = match claim {
@@ -259,6 +260,12 @@ pub(crate) fn execute_turn(
     let checked = if is_message { engine.check_message(invocation, required_deploy) } else { Ok(()) };
     let mut execution = checked.map_or_else(Execution::MethodMissing, |()| engine.execute(invocation, &mut turn));
     let console_lines = engine.take_console_lines();
+    if execution != Execution::OverBudget && !turn.workspace.assumptions.are_verified() {
+        let is_fetched = execution != Execution::Incomplete && turn.wait_for_fetches();
+        if !(is_fetched && turn.workspace.assumptions.are_verified()) {
+            execution = Execution::Incomplete;
+        }
+    }
     if source.is_over_budget() {
         return (Execution::OverBudget, workspace);
     }

@@ -276,6 +276,9 @@ impl Runner<'_> {
         operation: &mut CollectionOperation,
     ) -> Step<Value> {
         self.charge_heap(0)?;
+        if matches!(operation, CollectionOperation::GetSize | CollectionOperation::Pinned(_)) {
+            self.turn().check_assumptions()?;
+        }
         if matches!(collection.descriptor, Descriptor::Map(_)) {
             self.record_map_read(collection, operation);
         }
@@ -290,7 +293,7 @@ impl Runner<'_> {
             CollectionOperation::Has(key) => self.context.new_boolean(self.look_up_entry(collection, key)?.is_some()),
             CollectionOperation::Pinned(read) => self.run_pinned_read(collection, read)?,
             CollectionOperation::Flush(key) => {
-                self.flush_queued_write(collection, key)?;
+                self.flush_queued_write(collection, key, !self.is_speculative())?;
                 self.context.new_undefined()
             }
             CollectionOperation::GetSize => {
@@ -322,7 +325,23 @@ impl Runner<'_> {
     }
 
     pub(super) fn write_entry(&self, map: &Attachment, key: &Key, cell: Option<CellValue>) -> Step<()> {
-        let stored = self.read_entry(map, key)?;
+        self.replace_entry(map, key, self.read_entry(map, key)?, cell)
+    }
+
+    /// Like [`Self::read_entry`], for a write, whose caller does not see the result.
+    pub(super) fn read_or_assume_entry(&self, map: &Attachment, key: &Key) -> Result<Option<CellValue>, NotFetched> {
+        self.read_entry(map, key).or_else(|NotFetched| {
+            self.turn().assume_absent_cell(&map.get_entry_row(key), VALUE_COLUMN).then_some(None).ok_or(NotFetched)
+        })
+    }
+
+    pub(super) fn replace_entry(
+        &self,
+        map: &Attachment,
+        key: &Key,
+        stored: Option<CellValue>,
+        cell: Option<CellValue>,
+    ) -> Step<()> {
         self.write_history.save_stored_value(map, key, &stored);
         if stored.is_some() != cell.is_some() {
             self.add_to_count(map, if cell.is_some() { 1 } else { -1 })?;

@@ -64,10 +64,12 @@ impl Runner<'_> {
         });
     }
 
-    /// Passes the write of the entry `key` to the turn, unless an earlier task has done so.
-    pub(super) fn flush_queued_write(&self, map: &Attachment, key: &Key) -> Step<()> {
+    /// Passes the write of the entry `key` to the turn, unless an earlier task has done so. If it `may_assume`, it need not
+    /// wait for the row.
+    pub(super) fn flush_queued_write(&self, map: &Attachment, key: &Key, may_assume: bool) -> Step<()> {
         if let Some(write) = self.queued_writes.find_write(map, key) {
-            self.write_entry(map, key, write)?;
+            let stored = if may_assume { self.read_or_assume_entry(map, key) } else { self.read_entry(map, key) }?;
+            self.replace_entry(map, key, stored, write)?;
             self.set_queued_write(map, key, None);
         }
         Ok(())
@@ -76,7 +78,7 @@ impl Runner<'_> {
     /// Must precede each read of the size or of a range of `map`.
     pub(super) fn flush_queued_writes(&self, map: &Attachment) -> Step<()> {
         while let Some(key) = self.queued_writes.find_first_key(map) {
-            self.flush_queued_write(map, &key)?;
+            self.flush_queued_write(map, &key, false)?;
         }
         Ok(())
     }

@@ -23,6 +23,7 @@ mod disks;
 mod earlier_code;
 mod expiry;
 mod failures;
+mod fetch_rounds;
 mod founding;
 mod group_commit;
 mod idle_vats;

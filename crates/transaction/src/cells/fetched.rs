@@ -34,6 +34,9 @@ pub struct Fetched {
     pub(crate) vats: Vec<(Option<u8>, TimelineId)>,
     #[serde(skip)]
     pub(crate) failed_upgrades: FailedUpgrades,
+    /// A job has wrongly assumed that an entry is absent, so later ones assume nothing.
+    #[serde(skip)]
+    pub(crate) has_disproved_assumption: bool,
     #[serde(skip)]
     pub(crate) account: FetchAccount,
 }

@@ -1,5 +1,6 @@
 //! The private view of one execution: it records reads, buffers writes, and notes what is missing.
 
+mod assumptions;
 mod savepoints;
 
 use std::{collections::BTreeMap, mem, sync::Arc};
@@ -30,6 +31,11 @@ pub(crate) trait RowSource {
     /// Returns true if the rows of `timeline` are never fetched, or if this source learns nothing from them.
     fn is_local(&self, _timeline: TimelineId) -> bool {
         true
+    }
+
+    /// Returns true if a write may assume that its missing entry in `timeline` is absent. See [`assumptions`].
+    fn allows_assumptions(&self, _timeline: TimelineId) -> bool {
+        false
     }
 
     /// Returns a likely row for an object that is not fetched.
@@ -127,6 +133,7 @@ pub(crate) struct Workspace {
     /// Those of `new_vat_count` that have no timeline, in a dry run.
     unclaimed_vat_count: usize,
     pub needs: Needs,
+    pub assumptions: assumptions::Assumptions,
     /// The objects of other nodes whose rows the source has supplied, and those whose rows it has guessed.
     pub remote_objects: Vec<(RowAddress, ClassId)>,
     pub guessed_objects: Vec<(RowAddress, ClassId)>,
@@ -386,6 +393,14 @@ impl Turn for WorkspaceTurn<'_> {
         Ok(self.load_state(row, Some(column))?.read_value(column))
     }
 
+    fn assume_absent_cell(&mut self, row: &RowAddress, column: &[u8]) -> bool {
+        self.add_assumption(row, column)
+    }
+
+    fn check_assumptions(&self) -> Result<(), NotFetched> {
+        self.workspace.assumptions.are_verified().then_some(()).ok_or(NotFetched)
+    }
+
     fn read_row(&mut self, row: &RowAddress) -> Result<Row, NotFetched> {
         let state = self.load_state(row, None)?;
         state.footprint.is_read_whole |= state.footprint.base == RowBase::Existing;
@@ -608,11 +623,16 @@ impl Turn for WorkspaceTurn<'_> {
     }
 
     fn wait_for_fetches(&mut self) -> bool {
-        let is_fetched = self.workspace.check_new_vat_count().is_ok()
+        self.request_assumed_rows();
+        // Without a missing row, the execution waits only for assumptions that no fetch can make true.
+        let is_futile = self.workspace.assumptions.is_wrong && self.workspace.needs.blocking_timeline.is_none();
+        let is_fetched = !is_futile
+            && self.workspace.check_new_vat_count().is_ok()
             && self.workspace.needs.oversized_scan.is_none()
             && self.source.fetch(&self.workspace.needs);
         if is_fetched {
             self.workspace.needs = Needs::default();
+            self.verify_assumptions();
         }
         is_fetched
     }

@@ -125,6 +125,10 @@ impl RowSource for BlockingSource<'_> {
         &self.cache.vats
     }
 
+    fn allows_assumptions(&self, _: TimelineId) -> bool {
+        !self.cache.has_disproved_assumption
+    }
+
     fn fetch(&mut self, needs: &Needs) -> bool {
         let mut needs = needs.clone();
         needs.drop_unlikely_prefetches(self.root);
@@ -180,6 +184,7 @@ impl BackgroundJob {
         let mut source = BlockingSource { root: self.invocation.target.timeline, cache: self.cache, fetch };
         let (execution, workspace) =
             execute_turn(engine, &self.invocation, self.claim.as_ref(), self.root_object, &mut source);
+        source.cache.has_disproved_assumption |= workspace.assumptions.is_wrong;
         let mut result = JobResult { id: self.id, execution, workspace, large_result: None, cache: source.cache };
         let Some(verdict) = get_verdict(&result.execution) else { return result };
         // This thread frees or converts whatever grows with the execution.
@@ -281,6 +286,11 @@ impl Executor {
             Execution::Failed(failure) if failure.code == vatline_model::ErrorCode::Overloaded => {
                 drop_in_background(workspace);
                 self.refuse(context, transaction, failure)
+            }
+            // Its rows are there.
+            Execution::Incomplete if workspace.assumptions.is_wrong => {
+                drop_in_background(workspace);
+                self.resume(context, transaction)
             }
             execution => self.handle_execution(context, transaction, execution, workspace, Freshness::Unknown),
         }

@@ -55,6 +55,10 @@ impl RowSource for LocalSource<'_> {
         self.leaders.contains_key(&timeline)
     }
 
+    fn allows_assumptions(&self, timeline: TimelineId) -> bool {
+        !self.is_local(timeline)
+    }
+
     fn guess_row(&self, class: ClassId) -> Option<Row> {
         self.guesses.and_then(|(guesses, method)| guesses.guess_row(method, class))
     }
