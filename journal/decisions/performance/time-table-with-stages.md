@@ -2,3 +2,36 @@
 
 **Questions, written before the runs.** [The earlier table](time-table-of-0-5-0.md) lost about 3 ms in each hop on 12 machines, and one machine shows no such loss.
 In which queues is that time? Which shard count suits 8 cores? Does the hot object's ceiling remain on 36 machines, and what does a silent zone cost?
+
+## The instrument
+
+`bench furlong` now prints the table itself. The nodes time their own UDP round trips and syncs during the run, so no second program is needed on each machine.
+A separate probe process was rejected for that reason. The model of the limit is that of the earlier table.
+
+## Before the speed work
+
+0.5.0 with the stage times and the executor's stages, without LTO or a profile. 12 virtual machines of 8 cores in three zones, 4 generators, the full mix, `--scale 1`, one run of 8 to 12 s each,
+with no violation and no unanswered request. The network runs through tunnels that use the machines' cores, and the median machine lost 3 to 6% to steal, the worst 30%.
+
+| Rate, shards | 30,000, 3 | 130,000, 3 | 130,000, 5 | 200,000, 3 | 200,000, 5 |
+|---|---|---|---|---|---|
+| Purchase p50 / p99, ms | 25 / 48 | 61 / 146 | 53 / 133 | 82 / 429 | 75 / 517 |
+| Its limit | 9.9 / 14 | 14 / 24 | 15 / 31 | 13 / 21 | 15 / 25 |
+| Hot purchase | 27 / 44 | 69 / 156 | 61 / 212 | 115 / 646 | 110 / 791 |
+| Probe: half a round trip; a sync (p50) | 1.0; 0.6 | 1.4; 0.8 | 1.4; 0.9 | 1.3; 0.7 | 1.4; 0.8 |
+| **One hop, mean** | **1.6** | **3.5** | **3.5** | **4.9** | **5.1** |
+| From the flush to the socket | 0.11 | 0.31 | 0.47 | 0.40 | 0.67 |
+| In transit, with the wait in the socket | 1.14 | 1.91 | 1.98 | 1.83 | 2.14 |
+| From the read to the shard | 0.17 | 0.59 | 0.53 | 1.10 | 1.05 |
+| Until the shard's next flush | 0.13 | 0.71 | 0.51 | 1.61 | 1.26 |
+| **One sync, from flush to flush** | **1.1** | **2.1** | **2.0** | **3.0** | **2.7** |
+| The client's queue and the request's way | 2.1 | 6.1 | 5.6 | 7.4 | 6.9 |
+| The response's way | 0.9 | 2.0 | 2.2 | 2.5 | 2.7 |
+| Sum for 10 hops, 2 syncs and the client | 21 | 47 | 47 | 65 | 66 |
+| Idle cores, with pending disk requests | 56% | 43% | 41% | 42% | 36% |
+| CPU µs per transaction | 627 | 206 | 234 | 154 | 182 |
+
+- **The means of the stages add up to 77 to 88% of the median purchase.** The rest is the wait for the slowest of several vats, and the two further hops of a hot purchase.
+- **A hop loses 3.6 ms at 200,000/s, and half of that is the shard's mailbox and iteration,** during which the shards pause for 0.9 cores per machine. Another 0.5 ms is in the socket.
+- The client's pacing costs 2.5 to 3.2 ms of each request, and that of the responses 1.2 to 1.4.
+- The last were last because of the hot shard: the slowest 1% of purchases spent 216 to 236 ms on their decision, and about 100 on locks.
