@@ -27,6 +27,8 @@ fn main() {
 
     let mut build = cc::Build::new();
     build.files(SOURCE_FILES.map(|name| output_directory.join(name))).warnings(false).define("_GNU_SOURCE", None);
+    // In position-independent code, the compiler inlines no exported function unless it is hidden. Most small ones are exported.
+    build.flag_if_supported("-fvisibility=hidden");
     if env::var("CARGO_CFG_SANITIZE").is_ok_and(|sanitizer| sanitizer == "address") {
         build.flags(["-fsanitize=address", "-fno-omit-frame-pointer"]);
     } else {
@@ -34,6 +36,9 @@ fn main() {
         if env::var("OPT_LEVEL").is_ok_and(|level| level == "0" || level == "1") {
             // The stack and CPU limits assume an optimized interpreter.
             build.opt_level(2).debug(false);
+        } else {
+            // GCC's default is used up long before it reaches the interpreter, in a file of this size.
+            build.flag_if_supported("--param=inline-unit-growth=100");
         }
     }
     // Every symbol is then defined before the linker reaches the unpatched archive of `rquickjs-sys`.

@@ -123,8 +123,9 @@ impl Descriptor {
     }
 
     /// Returns `None` for an encoded value.
+    #[inline]
     pub fn decode(cell: &[u8]) -> Option<Self> {
-        decode_tagged(DESCRIPTOR_TAG, cell)
+        if cell.first() == Some(&DESCRIPTOR_TAG) { decode_tagged(DESCRIPTOR_TAG, cell) } else { None }
     }
 
     pub fn get_type_name(&self) -> &'static str {

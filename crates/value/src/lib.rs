@@ -51,7 +51,7 @@ pub use json_stream::JsonStream;
 pub use key_ring::KeyRing;
 pub use literals::check_number_literals;
 pub use num_bigint::{BigInt, Sign};
-pub use reader::{Item, Reader, validate_value, visit_references};
+pub use reader::{Item, Reader, Scalar, validate_value, visit_references};
 pub use text::{Text, decode_wtf8_lossy};
 pub use token::{ClusterKey, TOKEN_PREFIX, TokenVerifier, find_token, format_token, parse_token, redact_tokens};
 pub use transaction_id::{

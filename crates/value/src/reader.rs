@@ -37,6 +37,34 @@ pub enum Item<'a> {
     Token(Token),
 }
 
+/// The most frequent items. They are cheaper to decode than an [`Item`].
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Scalar {
+    Bool(bool),
+    Integer(i64),
+    Reference(Reference),
+}
+
+impl Scalar {
+    /// Returns `None` if `input` starts with another item, or is malformed.
+    #[inline]
+    pub fn decode(input: &[u8]) -> Option<Self> {
+        let (first, mut reader) = (*input.first()?, Reader { input, offset: 1 });
+        match first {
+            tag::SMALL_INTEGER.. => Some(Self::Integer((first - tag::SMALL_INTEGER).into())),
+            tag::FALSE | tag::TRUE => Some(Self::Bool(first == tag::TRUE)),
+            tag::INTEGER => {
+                let integer = reader.read_signed(MAX_SAFE_INTEGER).ok()?;
+                (!(0..tag::SMALL_INTEGER_LIMIT).contains(&integer)).then_some(Self::Integer(integer))
+            }
+            tag::REFERENCE | tag::FACET_REFERENCE | tag::REVISION_REFERENCE => {
+                reader.read_reference(first).ok().map(Self::Reference)
+            }
+            _ => None,
+        }
+    }
+}
+
 /// Reads items in prefix order. A caller that recurses on unvalidated input must stop at [`MAX_DEPTH`].
 #[derive(Clone)]
 pub struct Reader<'a> {

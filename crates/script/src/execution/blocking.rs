@@ -69,10 +69,7 @@ impl Runner<'_> {
         frame.blocking.state.set(State::Absent);
         match result {
             Ok(value) if !self.may_be_thenable(&value)? => Ok(value),
-            Ok(value) => {
-                let (promise, resolve) = self.context.new_promise()?;
-                resolve.apply(&[value]).map(|_| promise)
-            }
+            Ok(value) => self.context.new_resolved_promise(&value),
             Err(Thrown) => self.context.new_rejected_promise(&self.context.take_exception().ok_or(Thrown)?),
         }
     }
@@ -140,9 +137,8 @@ impl Runner<'_> {
             let tickets = elements.iter_mut().enumerate().rev().filter(|(_, element)| element.is_same(&helpers.ticket));
             for ((position, element), resolver) in tickets.zip(resolvers) {
                 *resolver = if needs_promises {
-                    let resolve;
-                    (*element, resolve) = self.context.new_promise()?;
-                    Resolver::Promise { resolve }
+                    *element = self.context.new_promise()?;
+                    Resolver::Promise(element.clone())
                 } else {
                     Resolver::Variant { position }
                 };
@@ -183,7 +179,7 @@ impl Runner<'_> {
             return Err(self.context.throw_type_error("only a running blocking variant can wait"));
         }
         state.set(State::Waiting { missing_count: result_count });
-        results.borrow_mut().resize(result_count, self.context.new_undefined());
+        (0..result_count).for_each(|_| results.borrow_mut().push(self.context.new_undefined()));
         // The call goes through JavaScript to mark where the stack traces of other calls end.
         if self.application.helpers.run_scheduler.apply(&[]).is_err() {
             self.record_exception();

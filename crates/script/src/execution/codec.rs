@@ -5,7 +5,7 @@ use std::slice;
 use bytes::Bytes;
 use smallvec::SmallVec;
 use vatline_model::{CellValue, ENCODED_UNDEFINED, ErrorCode, Key};
-use vatline_value::{BigInt, Item, MAX_BIGINT_BYTES, MAX_DEPTH, MAX_VALUE_BYTES, Reader, ValueError, Writer};
+use vatline_value::{BigInt, Item, MAX_BIGINT_BYTES, MAX_DEPTH, MAX_VALUE_BYTES, Reader, Scalar, ValueError, Writer};
 
 use super::{
     Runner,
@@ -201,6 +201,17 @@ impl Runner<'_> {
     /// Decodes a value, which can have an annotation.
     pub(super) fn decode_value(&self, cell: &[u8]) -> JsResult<Value> {
         self.decode_linked_value(cell, &mut SharedObjects::default())
+    }
+
+    /// Returns the value of `cell` if it has a fixed size, and therefore no annotation. Most fields do.
+    #[inline]
+    pub(super) fn decode_scalar(&self, cell: &[u8]) -> JsResult<Option<Value>> {
+        let Some(scalar) = Scalar::decode(cell) else { return Ok(None) };
+        Ok(Some(match scalar {
+            Scalar::Bool(value) => self.context.new_boolean(value),
+            Scalar::Integer(integer) => self.new_integer(integer),
+            Scalar::Reference(reference) => self.new_reference(reference)?,
+        }))
     }
 
     /// Decodes one of the cells that have `shared_objects` in common.

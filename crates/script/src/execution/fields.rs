@@ -57,6 +57,11 @@ fn has_defined_value(cell: Option<&[u8]>) -> bool {
 }
 
 impl Field {
+    #[inline]
+    fn new(key: Atom, name: Rc<FieldName>, stored: Option<CellValue>, content: Content) -> Self {
+        Self { key_id: key.get_id(), name, stored, content, saved_scope: 0, replacement_count: 0 }
+    }
+
     fn get_changeable_value(&self) -> Option<Value> {
         match &self.content {
             Content::Dirty(value) => value.clone(),
@@ -244,14 +249,7 @@ impl Runner<'_> {
         };
         self.charge_heap(0)?;
         let mut fields = instance.fields.borrow_mut();
-        fields.push(Field {
-            key_id: key.get_id(),
-            name,
-            stored,
-            content: Content::Undecoded,
-            saved_scope: 0,
-            replacement_count: 0,
-        });
+        fields.push(Field::new(key, name, stored, Content::Undecoded));
         Ok(Some(fields.len() - 1).filter(|&index| !fields[index].is_replaced_by_member()))
     }
 
@@ -277,7 +275,49 @@ impl Runner<'_> {
         self.turn().read_row(&instance.row).expect("the row of a loaded object is fetched")
     }
 
+    /// Returns whether an access of a field of `instance` needs no undo log, no report and no check of a legacy type.
+    #[inline]
+    fn is_access_unobserved(&self, instance: &Instance) -> bool {
+        self.undo_log.get_scope().is_none()
+            && !self.races.needs_accesses()
+            && !self.is_speculative()
+            && !self.is_within_upgrade()
+            && !self.get_class(instance).upgrades.has_legacy_objects()
+    }
+
+    /// Handles the usual reads: of a field that has a value already, and the first of a declared field with a scalar.
+    #[inline]
     pub(super) fn get_field(&self, instance: &Rc<Instance>, key: Atom) -> JsResult<Option<Value>> {
+        if !self.is_access_unobserved(instance) {
+            return self.get_any_field(instance, key);
+        }
+        let mut fields = instance.fields.borrow_mut();
+        match fields.iter().find(|field| field.key_id == key.get_id()) {
+            Some(Field { content: Content::Clean(value) | Content::Dirty(Some(value)), name, .. })
+                if !name.is_hidden =>
+            {
+                return Ok(Some(value.clone()));
+            }
+            None if !instance.is_new
+                && let Some(ClassMember::Field(name)) = self.get_class(instance).get_member(key) =>
+            {
+                let stored = self.read_object_cell(instance, &name.column);
+                self.charge_heap(0)?;
+                let value = stored.as_deref().map_or(Ok(None), |cell| self.decode_scalar(cell))?;
+                let content = value.clone().map_or(Content::Undecoded, Content::Clean);
+                fields.push(Field::new(key, name.clone(), stored, content));
+                if value.is_some() {
+                    return Ok(value);
+                }
+            }
+            _ => {}
+        }
+        drop(fields);
+        self.get_any_field(instance, key)
+    }
+
+    #[inline(never)]
+    fn get_any_field(&self, instance: &Rc<Instance>, key: Atom) -> JsResult<Option<Value>> {
         let Some(index) = self.find_field(instance, key)? else { return Ok(None) };
         self.report_use(instance, index)?;
         self.record_access(Access::Read, || Location::Field(instance.reference.object, key.get_id()));
@@ -339,7 +379,25 @@ impl Runner<'_> {
         Ok(Some(value))
     }
 
+    /// Handles the usual write: a primitive replaces one that has been read from a declared field.
+    #[inline]
     pub(super) fn set_field(&self, instance: &Rc<Instance>, key: Atom, value: Value) -> JsResult<()> {
+        if !value.is_object()
+            && self.is_access_unobserved(instance)
+            && let Some(field) = instance.fields.borrow_mut().iter_mut().find(|field| field.key_id == key.get_id())
+            && matches!(&field.content, Content::Clean(previous) if !previous.is_object())
+            && field.name.is_declared()
+            && !field.name.is_hidden
+        {
+            field.replacement_count = field.replacement_count.wrapping_add(1);
+            field.content = Content::Dirty(Some(value));
+            return Ok(());
+        }
+        self.set_any_field(instance, key, value)
+    }
+
+    #[inline(never)]
+    fn set_any_field(&self, instance: &Rc<Instance>, key: Atom, value: Value) -> JsResult<()> {
         if let Some(index) = self.find_field(instance, key)? {
             return self.replace_field(instance, index, Some(value));
         }

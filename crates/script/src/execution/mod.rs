@@ -19,6 +19,7 @@ mod fields;
 mod guards;
 mod host;
 mod identity;
+mod index_table;
 mod indexes;
 mod inspect;
 mod jobs;
@@ -293,6 +294,7 @@ impl<'a> Runner<'a> {
         &self.application.classes[instance.class_index]
     }
 
+    #[inline]
     fn get_current_frame(&self) -> JsResult<Rc<Frame>> {
         self.current_frame.borrow().clone().ok_or_else(|| self.context.throw_type_error("no method is running"))
     }
@@ -317,6 +319,7 @@ impl<'a> Runner<'a> {
         Ok(())
     }
 
+    #[inline]
     fn charge_heap(&self, byte_count: usize) -> JsResult<()> {
         self.context.budget().charge_heap(byte_count + ENTRY_OVERHEAD_BYTES);
         self.context.check_interrupt()

@@ -20,9 +20,7 @@ pub struct Task {
 pub enum Resolver {
     /// The operation has no result, and nothing waits for it.
     None,
-    Promise {
-        resolve: Value,
-    },
+    Promise(Value),
     /// The blocking variant waits for it, as one of several results.
     Variant {
         position: usize,

@@ -94,9 +94,9 @@ impl Frame {
 impl Runner<'_> {
     /// Queues `operation` for the current frame, and returns the promise of its result.
     pub(super) fn submit_operation(&self, operation: Operation) -> JsResult<Value> {
-        let (promise, resolve) = self.context.new_promise()?;
+        let promise = self.context.new_promise()?;
         self.require_await(&promise, self.get_origin(&operation));
-        self.queue_operation(operation, Resolver::Promise { resolve })?;
+        self.queue_operation(operation, Resolver::Promise(promise.clone()))?;
         Ok(promise)
     }
 
@@ -135,9 +135,9 @@ impl Runner<'_> {
         self.races.leave_operation(frame);
         match (result, resolver) {
             (Err(Stop::Thrown), _) => return Err(Thrown),
-            (Ok(result), Resolver::Promise { resolve }) => drop(resolve.apply(&[result])?),
+            (Ok(result), Resolver::Promise(promise)) => self.context.resolve_promise(promise, &result)?,
             (Ok(result), Resolver::Variant { position }) => frame.blocking.store_result(*position, result, false),
-            (Ok(_), Resolver::Ticket) => self.require_await(&self.context.new_promise()?.0, self.get_origin(operation)),
+            (Ok(_), Resolver::Ticket) => self.require_await(&self.context.new_promise()?, self.get_origin(operation)),
             // A speculative execution continues with the tasks that do not depend on this one.
             (Err(Stop::NotFetched), _) | (Ok(_), Resolver::None) => {}
         }

@@ -9,10 +9,10 @@ use rustc_hash::FxHashMap;
 use vatline_model::{ErrorCode, ObjectId, Reference, TimelineId};
 use vatline_value::Writer;
 
-use super::{Runner, counters::Attachment, objects::Instance};
+use super::{Runner, counters::Attachment, index_table::IndexTable, objects::Instance};
 use crate::{
     ConsoleLine,
-    quickjs::{JsResult, Settlement, Value},
+    quickjs::{JsResult, Settlement, Thrown, Value},
 };
 
 /// After an execution with more entries than this, the tables are freed instead of cleared.
@@ -23,9 +23,9 @@ pub struct Tables {
     /// Part of each handle, so that a host object is invalid after its execution, should one ever survive it.
     generation: u16,
     pub(super) references: RefCell<Vec<InternedReference>>,
-    reference_indexes: RefCell<FxHashMap<Reference, usize>>,
+    reference_indexes: RefCell<IndexTable<Reference>>,
     pub(super) instances: RefCell<Vec<Rc<Instance>>>,
-    pub(super) instance_indexes: RefCell<FxHashMap<(TimelineId, ObjectId), usize>>,
+    pub(super) instance_indexes: RefCell<IndexTable<(TimelineId, ObjectId)>>,
     pub(super) attachments: RefCell<Vec<Rc<Attachment>>>,
     /// The results of `send` and `tryCall`.
     pub(super) senders: RefCell<Vec<(Reference, Delivery)>>,
@@ -129,7 +129,7 @@ impl Tables {
 
     /// Returns the target of `reference`, if it is loaded.
     pub(super) fn find_instance(&self, reference: &Reference) -> Option<Rc<Instance>> {
-        let index = *self.instance_indexes.borrow().get(&(reference.timeline, reference.object))?;
+        let index = self.instance_indexes.borrow().get(&(reference.timeline, reference.object))?;
         Some(self.get_instance(index))
     }
 
@@ -142,6 +142,7 @@ impl Tables {
     }
 
     /// Returns the `Counter` or collection that `value` is.
+    #[inline]
     pub(super) fn get_attachment(&self, value: &Value) -> Option<Rc<Attachment>> {
         let Handle::Attachment(index) = self.get_handle(value)? else { return None };
         Some(self.attachments.borrow()[index].clone())
@@ -149,8 +150,10 @@ impl Tables {
 
     /// Returns the index of `reference` in `references`.
     pub(super) fn intern_reference(&self, reference: Reference) -> usize {
-        *self.reference_indexes.borrow_mut().entry(reference).or_insert_with(|| {
+        let mut indexes = self.reference_indexes.borrow_mut();
+        indexes.get(&reference).unwrap_or_else(|| {
             let mut references = self.references.borrow_mut();
+            indexes.insert(reference, references.len());
             references.push(InternedReference { reference, value: None, is_prefetched: false });
             references.len() - 1
         })
@@ -177,6 +180,7 @@ impl Tables {
 }
 
 impl Runner<'_> {
+    #[inline]
     pub(super) fn get_live_instance(&self, index: usize) -> JsResult<Rc<Instance>> {
         let instance = self.tables.get_instance(index);
         self.require_live(&instance).map(|()| instance)
@@ -184,14 +188,16 @@ impl Runner<'_> {
 
     #[inline]
     pub(super) fn require_live(&self, instance: &Instance) -> JsResult<()> {
-        if !instance.is_undone.get() {
-            return Ok(());
-        }
+        if instance.is_undone.get() { Err(self.fail_on_undone(instance)) } else { Ok(()) }
+    }
+
+    #[cold]
+    fn fail_on_undone(&self, instance: &Instance) -> Thrown {
         let message = format!(
             "a callback uses the {} of a call that has been undone; register it after the last step that can fail",
             self.get_class(instance).name
         );
-        Err(self.fail(ErrorCode::InvalidValue, message))
+        self.fail(ErrorCode::InvalidValue, message)
     }
 
     pub(super) fn new_host_object(&self, prototype: &Value, handle: Handle) -> JsResult<Value> {

@@ -138,6 +138,7 @@ impl Budget {
     }
 
     /// Interrupts the execution because of `resource`, unless it is already interrupted.
+    #[cold]
     pub fn exhaust(&self, resource: Resource) {
         if !self.is_interrupted() {
             self.exhausted.set(Some(resource));
@@ -154,6 +155,7 @@ impl Budget {
     }
 
     /// Counts memory that the host holds until the execution ends.
+    #[inline]
     pub fn charge_heap(&self, byte_count: usize) {
         self.heap_ceiling.set(self.heap_ceiling.get().saturating_sub(byte_count));
         if self.allocated_bytes.get() > self.heap_ceiling.get() || !self.admit_growth(0) {
@@ -265,7 +267,13 @@ impl Budget {
     }
 
     /// Asks the node's memory budget, unless the execution is unwinding.
+    #[inline]
     fn admit_growth(&self, added_bytes: usize) -> bool {
+        self.heap_account.borrow().is_none() || self.charge_account(added_bytes)
+    }
+
+    #[inline(never)]
+    fn charge_account(&self, added_bytes: usize) -> bool {
         self.heap_account.borrow_mut().as_mut().filter(|_| !self.is_interrupted()).is_none_or(|account| {
             let remaining_bytes = self.heap_ceiling.get().saturating_sub(self.allocated_bytes.get() + added_bytes);
             account.admit_growth(self.limits.get().heap_bytes.saturating_sub(remaining_bytes), added_bytes)

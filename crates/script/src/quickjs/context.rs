@@ -39,6 +39,12 @@ const STACK_RESERVE_BYTES: usize = 512 << 10;
 /// Garbage cycles accumulate up to this size, which bounds the duration of a collection between executions.
 const MAX_GARBAGE_BYTES: usize = 512 << 10;
 
+// Added by `patches/host-promises.patch`.
+unsafe extern "C" {
+    fn JS_NewHostPromise(context: *mut qjs::JSContext) -> qjs::JSValue;
+    fn JS_ResolveHostPromise(context: *mut qjs::JSContext, promise: qjs::JSValue, value: qjs::JSValue);
+}
+
 // Defined by `patches/promise-use.patch` and `patches/stored-constants.patch`.
 unsafe extern "C" {
     fn JS_SetConstantComparisonHook(
@@ -250,6 +256,7 @@ impl Context {
         self.check_interrupt()
     }
 
+    #[inline]
     pub fn check_interrupt(&self) -> JsResult<()> {
         if self.budget().is_interrupted() { Err(Thrown) } else { Ok(()) }
     }
@@ -432,20 +439,22 @@ impl Context {
         }
     }
 
-    /// Returns a pending promise and the function that resolves it.
-    pub fn new_promise(&self) -> JsResult<(Value, Value)> {
-        let mut functions = [qjs::JS_UNDEFINED; 2];
-        // SAFETY: on success, the promise and both functions are owned.
-        unsafe {
-            let promise = self.adopt(qjs::JS_NewPromiseCapability(self.as_raw(), functions.as_mut_ptr()))?;
-            let [resolve, _reject] = functions.map(|function| self.wrap(function));
-            Ok((promise, resolve))
-        }
+    /// Returns a pending promise for [`Self::resolve_promise`].
+    pub fn new_promise(&self) -> JsResult<Value> {
+        // SAFETY: the result is owned.
+        unsafe { self.adopt(JS_NewHostPromise(self.as_raw())) }
+    }
+
+    /// Must be called at most once for a result of [`Self::new_promise`].
+    pub fn resolve_promise(&self, promise: &Value, value: &Value) -> JsResult<()> {
+        // SAFETY: both values are live and borrowed, and the function checks the class of `promise`.
+        unsafe { JS_ResolveHostPromise(self.as_raw(), promise.as_raw(), value.as_raw()) };
+        self.check_interrupt()
     }
 
     pub fn new_resolved_promise(&self, value: &Value) -> JsResult<Value> {
-        // SAFETY: the value is borrowed, and the result is owned.
-        unsafe { self.adopt(qjs::JS_NewSettledPromise(self.as_raw(), false, value.as_raw())) }
+        let promise = self.new_promise()?;
+        self.resolve_promise(&promise, value).map(|()| promise)
     }
 
     pub fn new_rejected_promise(&self, reason: &Value) -> JsResult<Value> {

@@ -48,6 +48,14 @@ pub struct OwnedAtom {
     context: Context,
 }
 
+/// # Safety
+/// `raw` must be live, and have a reference count. `patches/block-cache.patch` asserts its position.
+#[inline(always)]
+unsafe fn locate_reference_count(raw: qjs::JSValue) -> *mut c_int {
+    // SAFETY: the caller's contract.
+    unsafe { qjs::JS_VALUE_GET_PTR(raw).cast::<c_int>().sub(1) }
+}
+
 impl Context {
     /// # Safety
     /// `raw` must be a value of this context that the caller owns.
@@ -69,7 +77,12 @@ impl Context {
     #[inline]
     pub(super) unsafe fn share(&self, raw: qjs::JSValue) -> Value {
         // SAFETY: the caller's contract.
-        unsafe { self.wrap(if qjs::JS_VALUE_HAS_REF_COUNT(raw) { qjs::JS_DupValue(self.as_raw(), raw) } else { raw }) }
+        unsafe {
+            if qjs::JS_VALUE_HAS_REF_COUNT(raw) {
+                *locate_reference_count(raw) += 1;
+            }
+            self.wrap(raw)
+        }
     }
 
     /// Returns a value that owns neither a reference nor a handle.
@@ -484,7 +497,10 @@ impl Drop for Value {
         // SAFETY: the value owns one reference.
         unsafe {
             if qjs::JS_VALUE_HAS_REF_COUNT(self.raw) {
-                qjs::JS_FreeValue(self.context.as_raw(), self.raw);
+                match *locate_reference_count(self.raw) {
+                    count @ 2.. => *locate_reference_count(self.raw) = count - 1,
+                    _ => qjs::JS_FreeValue(self.context.as_raw(), self.raw),
+                }
             }
         }
     }

@@ -48,6 +48,12 @@ impl UpgradePlan<'_> {
 }
 
 impl ClassUpgrades {
+    /// Returns whether an object can have been stored by a bundle of an earlier format.
+    #[inline]
+    pub fn has_legacy_objects(&self) -> bool {
+        self.legacy.is_some()
+    }
+
     /// A bundle that no deploy has planned has one generation.
     pub fn load(
         context: &Context,
