@@ -196,7 +196,7 @@ class Load:
                                       timeout=duration + 1, requires_success=False)
         elif kind == "deploy":
             version = next(self.tags)
-            source = self.source.replace("VERSION = 1", f"VERSION = {version}").replace("static version = 1", f"static version = {version}")
+            source = self.source.replace("VERSION = 1", f"VERSION = {version}").replace("nextMigrations = { 1", f"migrations = {{ {version}")
             await cluster.deploy_source(source, timeout=duration + 1, requires_success=False)
         elif pairs:
             self.rules.append((pairs, match))

@@ -26,10 +26,9 @@ SOURCE = """
 import { Persistent, cancelTimer, create, getRef, send, sendLater, type Ref } from "vatline";
 import { TaskQueue, type TaskOutcome } from "vatline/tasks";
 export class Box extends Persistent {
-  static version = VERSION;
   log: [string, number][] = [];
   versions: number[] = [VERSION];
-  protected migrate(fromVersion: number) { this.versions = [...this.versions, VERSION]; }
+  static migrations = { VERSION() { this.versions = [...this.versions, VERSION]; } };
   append(id: string) { this.log = [...this.log, [id, Date.now()]]; return this.log.length; }
   async write(id: string, boxes: Ref<Box>[], kind: string, target: Ref<Box>, argument: any) {
     const lengths: number[] = [];
@@ -148,7 +147,7 @@ async def check_product():
     archive.mkdir()
     environments = {node: {"VATLINE_SHARDS": random.choice(options.shards.split(","))} for node in range(1, options.nodes + 1)}
     configuration = CONFIGURATION + options.archive * f"[archive]\nlocation = '{archive}'\n"
-    async with start_cluster(SOURCE.replace("VERSION", "1"), options.nodes, configuration, node_environments=environments) as cluster:
+    async with start_cluster(SOURCE.replace("static migrations", "static unusedMigrations").replace("VERSION", "1"), options.nodes, configuration, node_environments=environments) as cluster:
         queue, boxes = await cluster.fetch_result(cluster.root, "createQueue"), []
         while len(boxes) < options.vats:
             boxes += await asyncio.gather(*(cluster.fetch_result(cluster.root, "createBox") for _ in range(10)))

@@ -244,7 +244,7 @@ class Round:
                 await cluster.run_command("timeline", "move", location["timeline"], "--to", ",".join(map(str, random.sample(cluster.node_ids, 3))), timeout=5, requires_success=False)
             elif kind == "upgrade":
                 cluster.version += 1
-                await cluster.deploy_source(SOURCE.replace("version = 1", f"version = {cluster.version}"), timeout=5, requires_success=False)
+                await cluster.deploy_source(SOURCE.replace("nextMigrations = { 1", f"migrations = {{ {cluster.version}"), timeout=5, requires_success=False)
             elif kind == "deploy":
                 await cluster.deploy_source(SOURCE.replace("CODE_VERSION = 1", f"CODE_VERSION = {random.randrange(10 ** 6)}"), timeout=5, requires_success=False)
             else:

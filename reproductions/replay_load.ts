@@ -8,9 +8,8 @@ const unpad = (text: string | undefined) => text === undefined ? [-1] : [parseIn
 
 export class Cell extends Persistent {
   static queries = ["runSteps"];
-  static version = 1;
   upgradeCount = 0;
-  migrate() { this.upgradeCount++; }
+  static nextMigrations = { 1() { this.upgradeCount++; } };
   r0 = "0"; r1 = "0"; r2 = "0";
   first: any = { value: 0 }; second: any = { value: 0 };
   c0 = new Counter(5, { min: 0, max: 20 }); c1 = new Counter(0);

@@ -38,9 +38,8 @@ run_backfill() {
 
 cp -RL "$(dirname "${BASH_SOURCE[0]}")/../examples/furlong" "$work_directory/furlong"
 sed -i '/^export class Right /a\
-  static version = 2;\
   listPrice = 0;\
-  protected migrate() { this.listPrice = this.price; }' "$work_directory/furlong/right.ts"
+  static migrations = { 2() { this.listPrice = this.price; } };' "$work_directory/furlong/right.ts"
 
 "$vatline" cluster start --nodes "${CLUSTER_SIZE:-9}" --base-port "${BASE_PORT:-7400}" >&2
 touch "$progress_log"

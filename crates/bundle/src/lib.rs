@@ -32,7 +32,7 @@ pub use source_map::*;
 
 const MAGIC: &[u8; 4] = b"VATB";
 pub const FORMAT_VERSION: u32 = 4;
-/// The compiler makes each `super.migrate` that the engine normally replaces depend on this property of `this`. It is true
+/// A compiled `migrate` calls that of its base class only if this property of `this` is true. That is so
 /// only in a [`legacy::PendingMigration::SingleCall`].
 pub const BASE_MIGRATION_PROPERTY: &str = "#migrates base classes";
 /// The specifier of the application API, which the engine provides.

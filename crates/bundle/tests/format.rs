@@ -176,6 +176,7 @@ fn create_format_3_bundle() -> Bundle {
             member_names: None,
             declares_version: true,
             has_migration: true,
+            migration_versions: None,
             parameter_enum_members,
         }],
         precision: Precision::TypesOnly,

@@ -184,7 +184,7 @@ fn dev_repeats_a_refused_deploy_at_the_next_save() {
     };
     save_members("setPrice() { this.price = 1; }");
     let server = DevelopmentServer::start(project.path(), &[]);
-    let members = "static version = 2; migrate() { if (this.price === 0) throw new Error('no price'); }";
+    let members = "static migrations = { 2() { if (this.price === 0) throw new Error('no price'); } };";
     save_members(members);
     server.wait_for_output("Nothing was deployed");
     run_vatline(project.path(), &["call", "root", "setPrice"], true);
@@ -255,11 +255,11 @@ fn dev_refuses_or_repairs_a_broken_migration() {
     };
     let save_members = |members: &str| write_source("app.ts", members);
     let format_members =
-        |version: u32, body: &str| format!("static version = {version}; price = 1; migrate() {{ {body} }}");
+        |version: u32, body: &str| format!("price = 1; static migrations = {{ {version}() {{ {body} }} }};");
     save_members("price = 1;");
     let server = DevelopmentServer::start(directory, &[]);
     save_members(&format_members(2, "throw new Error('broken step');"));
-    let output = server.wait_for_output("broken step, at migrate (app.ts:2");
+    let output = server.wait_for_output("broken step, at 2 (app.ts:2");
     assert_eq!(output.matches("broken step").count(), 1, "{output}");
     assert!(run_vatline(directory, &["query", "root", "read"], true).contains("\"price\": 1"));
 

@@ -1,7 +1,7 @@
 //! Generates the JavaScript of each module.
 //!
 //! Besides removing types, it rewrites import specifiers to module names, adds a method for each field initializer,
-//! stored private field and [`blocking`] variant, exports the persistent classes, and passes every other top-level
+//! stored private field, [`blocking`] variant and table of migrations, exports the persistent classes, and passes every other top-level
 //! value to the engine's `__harden`, which freezes it deeply, or to `__hardenData`, which spares a library's objects.
 
 use std::{fmt::Write, path::Path};
@@ -25,7 +25,7 @@ use crate::{
     diagnostics::Report,
     graph::{Definition, Graph, Meaning, SourceModule},
     libraries::{holds_library_value, list_own_containers},
-    migrations::{CallRemover, find_repeated_migrations},
+    migrations::add_generated_members,
     syntax::{SpanEraser, instantiate_template, list_fields},
 };
 
@@ -59,8 +59,6 @@ fn emit_module<'a>(
     let mut program = module.file.parse(&allocator).program;
     let classes =
         class_table.iter().flat_map(|table| &table.classes).filter(|class| class.module_index == module.index);
-    let spans = classes.clone().flat_map(find_repeated_migrations).collect();
-    CallRemover { allocator: &allocator, spans }.visit_program(&mut program);
     let mut rewriter = ClassRewriter {
         allocator: &allocator,
         builder: AstBuilder::new(&allocator),
@@ -258,6 +256,7 @@ impl<'a> VisitMut<'a> for ClassRewriter<'a> {
             self.has_variants |= self.allows_variants && blocking::add_variants(self.allocator, class);
             self.add_initializers(class);
             self.add_readers(class);
+            add_generated_members(self.allocator, class);
         }
         walk_mut::walk_class(self, class);
     }

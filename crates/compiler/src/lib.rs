@@ -114,7 +114,7 @@ fn compile_application(
     }
     let (classes, ValueType { guards, enum_names: parameter_enum_names, .. }) =
         class_table.describe_classes(&graph, &mut report);
-    class_table.classes.iter().for_each(|class| migrations::check_migration_order(&graph, class, &mut report));
+    class_table.classes.iter().for_each(|class| migrations::check_class(&graph, class, &mut report));
     report.into_result()?;
     *warnings = failure_handlers::find_ineffective_handlers(&graph, &classes);
     let mut report = Report::default();

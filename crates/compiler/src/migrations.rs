@@ -1,115 +1,145 @@
-//! Finds the `migrate` of each class, and disables the calls of `super.migrate` that the engine makes itself.
+//! Checks the `static migrations` of each class, and generates the `version` and the `migrate` that the engine uses.
+//!
+//! The keys are literals and the compiler writes every condition on the stored version, so no edit can repeat a function.
+
+use std::{collections::BTreeSet, fmt::Write};
 
 use oxc::{
-    allocator::{Allocator, CloneIn},
+    allocator::Allocator,
     ast::ast::*,
-    ast_visit::{Visit, VisitMut, walk, walk_mut},
-    span::{GetSpan, Span},
-    syntax::scope::ScopeFlags,
+    ast_visit::VisitMut,
+    parser::Parser,
+    span::{GetSpan, SourceType, Span},
 };
-use vatline_bundle::{BASE_MIGRATION_PROPERTY, UpgradeMembers, find_migration_owner};
+use vatline_bundle::BASE_MIGRATION_PROPERTY;
 
 use crate::{
-    classes::PersistentClass,
+    classes::{PersistentClass, get_class_name},
     diagnostics::Report,
     graph::Graph,
-    syntax::{instantiate_template, list_methods},
+    syntax::list_methods,
 };
 
+const TABLE_HELP: &str = "Write one method for each version, as in `static migrations = { 2() { this.total = 0; } }`.";
+
+fn find_static_member<'a, 'b>(class: &'b Class<'a>, name: &str) -> Option<&'b ClassElement<'a>> {
+    let mut members = class.body.body.iter().filter(|member| member.r#static());
+    members.find(|member| member.property_key().is_some_and(|key| key.is_specific_static_name(name)))
+}
+
+fn get_value<'a, 'b>(member: &'b ClassElement<'a>) -> Option<&'b Expression<'a>> {
+    let ClassElement::PropertyDefinition(field) = member else { return None };
+    field.value.as_ref().map(Expression::get_inner_expression)
+}
+
+fn find_table<'a, 'b>(class: &'b Class<'a>) -> Option<&'b ObjectExpression<'a>> {
+    match get_value(find_static_member(class, "migrations")?)? {
+        Expression::ObjectExpression(table) => Some(table),
+        _ => None,
+    }
+}
+
+/// Returns the version of `entry`, unless it is anything but a function with `this` under an integer literal of at least 2.
+fn parse_version(entry: &ObjectPropertyKind) -> Option<u32> {
+    let property = entry.as_property().filter(|property| !property.computed && property.kind == PropertyKind::Init)?;
+    let (PropertyKey::NumericLiteral(key), Expression::FunctionExpression(function)) = (&property.key, &property.value)
+    else {
+        return None;
+    };
+    let has_parameters = !function.params.items.is_empty() || function.params.rest.is_some();
+    let version = key.value as u32;
+    (version >= 2 && f64::from(version) == key.value && !function.generator && !has_parameters).then_some(version)
+}
+
+/// Returns the keys of the `static migrations` of `class` itself.
+pub(crate) fn list_versions(class: &Class) -> BTreeSet<u32> {
+    find_table(class).into_iter().flat_map(|table| &table.properties).filter_map(parse_version).collect()
+}
+
 pub(crate) fn declares_version(class: &Class) -> bool {
-    let mut static_keys =
-        class.body.body.iter().filter(|element| element.r#static()).filter_map(ClassElement::property_key);
-    static_keys.any(|key| key.is_specific_static_name("version"))
+    find_static_member(class, "version").is_some() || !list_versions(class).is_empty()
 }
 
-fn find_migrate<'a>(class: &'a Class<'a>) -> Option<&'a Function<'a>> {
-    let mut methods = list_methods(class).filter(|method| !method.r#static && method.value.body.is_some());
-    methods.find(|method| method.key.is_specific_static_name("migrate")).map(|method| &*method.value)
-}
-
-/// Returns whether a `migrate` runs when the version of `class` rises.
-pub(crate) fn has_migration(class: &PersistentClass) -> bool {
-    let members = class.lineage.iter().map(|(_, class)| UpgradeMembers {
-        has_version: declares_version(class),
-        has_migrate: find_migrate(class).is_some(),
-    });
-    find_migration_owner(&members.collect::<Vec<_>>()).is_some()
-}
-
-pub(crate) fn has_versioned_ancestor(class: &PersistentClass) -> bool {
-    class.lineage[1..].iter().any(|(_, ancestor)| declares_version(ancestor))
-}
-
-/// Returns the calls of `super.migrate` in `class` that would repeat a migration that the engine has run.
-pub(crate) fn find_repeated_migrations(class: &PersistentClass) -> Vec<Span> {
-    let mut finder = SuperCallFinder::default();
-    if has_versioned_ancestor(class) {
-        finder.visit_class_body(&class.declaration.body);
+pub(crate) fn check_class(graph: &Graph, class: &PersistentClass, report: &mut Report) {
+    let (file, name, declaration) = (&graph.modules[class.module_index].file, class.name, class.declaration);
+    let mut methods = list_methods(declaration).filter(|method| !method.r#static && method.value.body.is_some());
+    if let Some(method) = methods.find(|method| method.key.is_specific_static_name("migrate")) {
+        let message = format!("{name}.migrate is no longer supported, because its conditions could repeat a step");
+        report.add_error(file, method.key.span(), message, describe_rewrite(class));
     }
-    finder.calls
-}
-
-/// Refuses a `migrate` that expects to use the object before the migration of a base class does.
-pub(crate) fn check_migration_order(graph: &Graph, class: &PersistentClass, report: &mut Report) {
-    let Some(function) = find_migrate(class.declaration).filter(|_| has_versioned_ancestor(class)) else { return };
-    let mut finder = SuperCallFinder::default();
-    finder.visit_function(function, ScopeFlags::Function);
-    for call in finder.calls.iter().filter(|call| finder.first_this.is_some_and(|this| this.start < call.start)) {
-        report.add_error(
-            &graph.modules[class.module_index].file,
-            *call,
-            format!("{}.migrate uses `this` before `super.migrate`, but base classes migrate first", class.name),
-            "Remove the call. The runtime calls the `migrate` of each class when the version of that class rises.",
+    let Some(member) = find_static_member(declaration, "migrations") else { return };
+    let Some(table) = find_table(declaration) else {
+        return report.add_error(
+            file,
+            member.span(),
+            format!("{name}.migrations must be an object literal"),
+            TABLE_HELP,
         );
-    }
-}
-
-#[derive(Default)]
-struct SuperCallFinder {
-    /// The calls of `super.migrate`, and its other uses, as in `super.migrate.apply(this, values)`.
-    calls: Vec<Span>,
-    first_this: Option<Span>,
-}
-
-impl<'a> Visit<'a> for SuperCallFinder {
-    fn visit_class(&mut self, _: &Class<'a>) {}
-
-    fn visit_this_expression(&mut self, this: &ThisExpression) {
-        self.first_this.get_or_insert(this.span);
-    }
-
-    fn visit_expression(&mut self, expression: &Expression<'a>) {
-        let call = match expression {
-            Expression::CallExpression(call) => Some(call),
-            Expression::ChainExpression(chain) => match &chain.expression {
-                ChainElement::CallExpression(call) => Some(call),
-                _ => None,
-            },
-            _ => None,
+    };
+    let mut versions = BTreeSet::new();
+    for entry in &table.properties {
+        let message = match parse_version(entry) {
+            Some(version) if versions.insert(version) => continue,
+            Some(version) => format!("{name}.migrations has version {version} twice"),
+            None => format!(
+                "each entry of {name}.migrations must be a method without parameters, whose name is an integer literal of at least 2"
+            ),
         };
-        let member = call.map_or(expression, |call| call.callee.get_inner_expression()).as_member_expression();
-        if member.is_some_and(|member| member.object().is_super() && member.static_property_name() == Some("migrate")) {
-            self.calls.push(expression.span());
-            call.into_iter().for_each(|call| self.visit_arguments(&call.arguments));
-        } else {
-            walk::walk_expression(self, expression);
-        }
+        report.add_error(file, entry.span(), message, TABLE_HELP);
+    }
+    if let Some((version, last_version)) = find_static_member(declaration, "version").zip(versions.last()) {
+        let message = format!(
+            "{name} has a `static version`, but its version is the highest key of `migrations`, which is {last_version}"
+        );
+        let help = "Delete `static version`. If that was higher, add an empty method with its number to `migrations`.";
+        report.add_error(file, version.span(), message, help);
     }
 }
 
-/// Disables the uses of `super.migrate` at `spans`, except in a pending migration of format 1.
-pub(crate) struct CallRemover<'a> {
-    pub allocator: &'a Allocator,
-    pub spans: Vec<Span>,
+fn describe_rewrite(class: &PersistentClass) -> String {
+    let member = class.lineage.iter().find_map(|(_, class)| find_static_member(class, "version"));
+    let version = match member.and_then(get_value) {
+        Some(Expression::NumericLiteral(literal)) if literal.value >= 2.0 => literal.value.to_string(),
+        _ => "VERSION".into(),
+    };
+    format!(
+        "Import the type Migrations from \"vatline\", and replace it and `static version` with:\n\
+         static migrations: Migrations<{name}> = {{ {version}() {{ ... }} }};\n\
+         The code under `if (fromVersion < N)` becomes the method `N() {{ ... }}`, and the highest \
+         key must be the version that the class has now. Omit `super.migrate`: the functions of the base classes run first. If \
+         `vatline migration status` shows `stable`, you can instead delete `migrate`, and keep `static version = {version}`.",
+        name = class.name
+    )
 }
 
-impl<'a> VisitMut<'a> for CallRemover<'a> {
-    fn visit_expression(&mut self, expression: &mut Expression<'a>) {
-        if !self.spans.contains(&expression.span()) {
-            return walk_mut::walk_expression(self, expression);
-        }
-        let replacement = if expression.is_member_expression() { "() => {}" } else { "void 0" };
-        let template = self.allocator.alloc_str(&format!("this[{BASE_MIGRATION_PROPERTY:?}] ? $ : {replacement}"));
-        *expression = instantiate_template(self.allocator, template, [expression.clone_in(self.allocator)]);
+/// Makes a stack trace name one position of the source for all generated code.
+struct SpanSetter(Span);
+
+impl VisitMut<'_> for SpanSetter {
+    fn visit_span(&mut self, span: &mut Span) {
+        *span = self.0;
     }
+}
+
+/// Adds the `version` and the `migrate` of the `static migrations` of `class`, if it has any function.
+pub(crate) fn add_generated_members<'a>(allocator: &'a Allocator, class: &mut Class<'a>) {
+    let (name, versions) = (get_class_name(class), list_versions(class));
+    let key = find_static_member(class, "migrations").and_then(ClassElement::property_key);
+    let Some((last_version, key_span)) = versions.last().zip(key.map(GetSpan::span)) else { return };
+    let mut source = format!(
+        "class C extends B {{ static version = {last_version}; async migrate(__storedVersion) {{
+           if (this[{BASE_MIGRATION_PROPERTY:?}]) await super.migrate?.(__storedVersion);"
+    );
+    for version in &versions {
+        // Through `call`, the function would count as a concurrent one.
+        write!(source, "if (__storedVersion < {version}) await {name}.migrations[{version}].bind(this)();")
+            .expect("writing to a string cannot fail");
+    }
+    let mut template =
+        Parser::new(allocator, allocator.alloc_str(&(source + "} }")), SourceType::mjs()).parse().program;
+    SpanSetter(key_span).visit_program(&mut template);
+    let Some(Statement::ClassDeclaration(generated)) = template.body.first_mut() else {
+        unreachable!("the template is a class")
+    };
+    class.body.body.extend(generated.body.body.drain(..));
 }

@@ -15,7 +15,6 @@ use oxc::{
 use crate::{
     classes::{PersistentClass, format_private_name, get_class_name, get_member_name, get_property_name},
     graph::{Definition, Graph},
-    migrations::has_versioned_ancestor,
     syntax::{list_fields, list_methods},
 };
 
@@ -296,8 +295,7 @@ impl<'a, 'b> NameCollector<'a, 'b> {
         if !self.used_names.insert(name.to_owned()) {
             return;
         }
-        // The engine calls the `migrate` of an ancestor with a version, and only when that version rises.
-        if name != "constructor" && (name != "migrate" || !has_versioned_ancestor(self.class)) {
+        if name != "constructor" {
             self.class.lineage.iter().for_each(|&(module_index, class)| self.queue_methods(module_index, class, name));
         }
     }

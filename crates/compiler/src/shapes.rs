@@ -18,7 +18,7 @@ use crate::{
     diagnostics::Report,
     graph::Graph,
     guards::{GuardBuilder, Variable},
-    migrations::{declares_version, has_migration},
+    migrations::{declares_version, list_versions},
     name_uses::{Code, NameCollector, Names},
     syntax::{list_fields, list_methods, list_parameter_properties},
 };
@@ -126,11 +126,13 @@ fn describe_class<'a>(
         }
     }
     fields.iter_mut().for_each(|field| complete_alternatives(graph, class, field));
+    let migration_versions = list_versions(class.declaration);
     Declaration {
         fields,
         member_names: Some(list_member_names(class)),
         declares_version: declares_version(class.declaration),
-        has_migration: has_migration(class),
+        has_migration: !migration_versions.is_empty(),
+        migration_versions: Some(migration_versions),
         parameter_enum_members: describe_parameter_enums(graph, table, class, report),
     }
 }

@@ -211,10 +211,10 @@ fn class_metadata_lists_callable_methods_and_fields() {
     let source = format!(
         "{HEADER}abstract class Base extends Persistent {{ #secret = 1; inherited() {{ return this.#secret; }} hidden() {{}} }}
          export default class Root extends Base {{
-           static version = 2; declare ambient: number; license?: Ref<Root>; #secret = this?.#get(); tags = ['a'];
+           declare ambient: number; license?: Ref<Root>; #secret = this?.#get(); tags = ['a'];
            constructor(public name: string, readonly rating = 0, other = 1) {{ super(); }}
            open() {{ return #secret in this; }} private hidden() {{}} protected guarded() {{}} _internal() {{}} #get() {{}}
-           migrate() {{}} get size() {{ return 1; }} static build() {{}} overloaded(a: 1): void; overloaded(a: number) {{}} }}"
+           static migrations = {{ 2() {{}} }}; get size() {{ return 1; }} static build() {{}} overloaded(a: 1): void; overloaded(a: number) {{}} }}"
     );
     let bundle = compile_sources(&[("app.ts", &source)]).unwrap();
     let root = bundle.get_class(bundle.root_class).unwrap();
@@ -415,10 +415,25 @@ fn linked_workspace_package_is_a_library() {
 }
 
 #[test]
-fn a_migration_cannot_precede_that_of_its_base_class() {
-    let classes = "class Base extends Persistent { static version = 2; migrate() {} } \
-                   class Item extends Base { count = 0; migrate() { this.count++; super.migrate(); } }";
-    check_refusal(classes, "", 2, "Item.migrate uses `this` before `super.migrate`");
+fn migrations_are_methods_under_literal_versions() {
+    let class = "class Item extends Persistent { static version = 3; protected async migrate(from: number) {} }";
+    let error = compile_root(class, "").unwrap_err().to_string();
+    assert!(error.contains("Migrations<Item> = { 3() { ... } };"), "{error}");
+    for (members, expected) in [
+        ("static version = 3; migrate() {}", "Item.migrate is no longer supported"),
+        ("static migrations = [];", "Item.migrations must be an object literal"),
+        ("static migrations = { 2() {}, 2() {} };", "has version 2 twice"),
+        (
+            "static version = 3; static migrations = { 2() {} };",
+            "its version is the highest key of `migrations`, which is 2",
+        ),
+    ] {
+        check_refusal(&format!("class Item extends Persistent {{ {members} }}"), "", 2, expected);
+    }
+    for entry in ["1() {}", "2.5() {}", "[2]() {}", "'2'() {}", "2: () => {}", "2(item) {}", "*2() {}", "...{}"] {
+        let class = format!("class Item extends Persistent {{ static migrations = {{ {entry} }}; }}");
+        check_refusal(&class, "", 2, "each entry of Item.migrations must be a method without parameters");
+    }
 }
 
 fn compile_project(files: &[(&str, &str)]) -> Result<Bundle, vatline_compiler::CompileError> {

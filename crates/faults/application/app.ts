@@ -1,6 +1,6 @@
 // Accounts that log every transaction that changes them, so that the final state shows the order of all commits.
 
-import { Counter, Persistent, PersistentMap, create, facet, getRef, revoke, send, type Ref } from "vatline";
+import { Counter, Persistent, PersistentMap, create, facet, getRef, revoke, send, type Ref, type Migrations } from "vatline";
 import { createDispatchers } from "./effects.js";
 import { startVisits } from "./groups.js";
 import { REVISION } from "./revision.js";
@@ -20,8 +20,6 @@ const MIGRATION_ITERATION_COUNT = 150_000;
 export class Account extends Persistent {
   static queries = ["preview", "read", "audit", "scanLog", "scanCreditLog", "describe"];
 
-  static version = REVISION;
-
   /** The number of entries in `log`. */
   entryCount = 0;
   log = new PersistentMap<number, Entry>();
@@ -40,9 +38,12 @@ export class Account extends Persistent {
     this.credit.add(credit);
   }
 
-  protected migrate(fromVersion: number) {
-    this.migratedVersions.push(fromVersion);
-  }
+  // Each deploy replaces this key with its revision.
+  static migrations: Migrations<Account> = {
+    2() {
+      this.migratedVersions.push(REVISION - 1);
+    },
+  };
 
   record(transaction: number, delta: number, serial: number | null = null): Observation {
     if (this.balance + delta < 0) throw new Error(JSON.stringify(this.observe()));
@@ -156,13 +157,15 @@ export class Account extends Persistent {
 
 /** Nothing calls it until the end of a fault, so only a backfill upgrades it. */
 export class IdleObject extends Persistent {
-  static version = REVISION;
   migratedVersions: number[] = [];
 
-  protected migrate(fromVersion: number) {
-    for (let iteration = 0; iteration < MIGRATION_ITERATION_COUNT; iteration++);
-    this.migratedVersions.push(fromVersion);
-  }
+  // Each deploy replaces this key with its revision.
+  static migrations: Migrations<IdleObject> = {
+    2() {
+      for (let iteration = 0; iteration < MIGRATION_ITERATION_COUNT; iteration++);
+      this.migratedVersions.push(REVISION - 1);
+    },
+  };
 
   formatMigrations() {
     return this.migratedVersions.join();

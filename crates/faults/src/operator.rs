@@ -157,7 +157,12 @@ impl Operator {
         let directory = tempfile::tempdir()?;
         let revision = self.get_deployed_revision() + 1;
         let path = directory.path().join("app.ts");
-        fs::write(&path, include_str!("../application/app.ts"))?;
+        let source = include_str!("../application/app.ts");
+        let source = match revision {
+            1 => source.replace("static migrations", "static unusedMigrations"),
+            _ => source.replace("    2() {", &format!("    {revision}() {{")),
+        };
+        fs::write(&path, source)?;
         fs::write(directory.path().join("effects.ts"), include_str!("../application/effects.ts"))?;
         fs::write(directory.path().join("groups.ts"), include_str!("../application/groups.ts"))?;
         fs::write(directory.path().join("scenarios.ts"), include_str!("../application/scenarios.ts"))?;

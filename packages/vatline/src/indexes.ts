@@ -248,6 +248,6 @@ async function writeEntries(membership: Membership, { keys, fields }: Entries, f
     // With the same reference, this aborts the transaction with the original error.
     await fallbackIndex.replaceEntries(deletedKeys, writtenKeys, fields, exposedRef);
   }
-  // The index migrates before the call runs. If its `migrate` has updated this member, the call has then written outdated entries.
+  // The index migrates before the call runs. If its migration has updated this member, the call has then written outdated entries.
   return membership.keys === keys || (await writeEntries(membership, membership, fallbackIndex, { keys, fields }));
 }

@@ -83,7 +83,7 @@ export const CONTEXTS: [page: string, excerpt: string, context: Context][] = [
       declare const client: Client, account: Ref<Account>, payee: Ref<Account>, order: { account: string; id: string };
       declare function saveOrder(value: typeof order): Promise<void>;`),
   ],
-  ["upgrades.md", "static version = 2", addRoot(`import { Counter } from "vatline";`)],
+  ["upgrades.md", "static migrations", addRoot(`import { Counter, type Migrations } from "vatline";`)],
 ];
 
 /** The application of `browser-client.md`. Other pages import that of `vatline init`. */

@@ -2,10 +2,19 @@
 
 declare const objectType: unique symbol;
 
+/**
+ * The migrations of a class whose objects have the type `Instance`. Each key is an integer literal of at least 2. Its method runs once on
+ * each stored object with a lower version, at the first access or in the backfill, and must `delete` each removed field.
+ */
+export type Migrations<Instance> = { readonly [version: number]: () => void | Promise<void> } & ThisType<Instance>;
+
 /** The base class of objects. Every field persists, including `#private` fields and nested changes. */
 export abstract class Persistent {
-  /** Raise it to have `migrate` run once on each stored object of the class. The default is 1. */
+  /** The highest key of `migrations`. Declare it only to keep that number after deleting all of them. The default is 1. */
   static version: number;
+
+  /** Declare it as `static migrations: Migrations<Account> = { 2() { ... } }`. Those of the base classes run first. */
+  static migrations?: Migrations<unknown>;
 
   /**
    * The public methods that clients may run as queries, as an array of string literals. It adds to the lists of the base
@@ -21,9 +30,6 @@ export abstract class Persistent {
 
   /** Exists only in the type. It keeps an object from being passed where a reference is expected. */
   readonly [objectType]: "object";
-
-  /** Runs after a deploy raised `version`, at the first access or in the backfill. It must `delete` each removed field. */
-  protected migrate?(fromVersion: number): void | Promise<void>;
 }
 
 /** The type of an object's field on a reference. Only methods are available through a reference. */

@@ -31,7 +31,7 @@ export default class Root extends Persistent {
 }
 """
 IS_CPU_BOUND = "--cpu" in sys.argv
-NEW_MEMBER = ("static version = 2; sum = 0; protected migrate() { let sum = 0; for (let index = 0; index < 60000; index++) sum += index % 7; this.sum = sum; }"
+NEW_MEMBER = ("sum = 0; static migrations = { 2() { let sum = 0; for (let index = 0; index < 60000; index++) sum += index % 7; this.sum = sum; } };"
               if IS_CPU_BOUND else 'content = "x".repeat(100000);')
 MEMORY_MIB, SEAT_COUNT, CALL_COUNT = 256, 500, 3
 

@@ -8,9 +8,7 @@ use std::collections::BTreeMap;
 
 use oxc::{allocator::Allocator, ast::ast::TemplateElement, ast_visit::Visit, parser::Parser, span::SourceType};
 
-use crate::{
-    Bundle, Class, Content, Declaration, FieldOrigin, FieldShape, UpgradeMembers, ValueType, find_migration_owner,
-};
+use crate::{Bundle, Class, Content, Declaration, FieldOrigin, FieldShape, ValueType};
 
 pub(super) fn derive_declarations(bundle: &Bundle) -> Vec<Declaration> {
     let codes = flatten_templates(bundle);
@@ -124,4 +122,21 @@ impl<'a> ClassBody<'a> {
             }
         })
     }
+}
+
+/// Which of the two members a class declares itself.
+#[derive(Clone, Copy)]
+struct UpgradeMembers {
+    has_version: bool,
+    has_migrate: bool,
+}
+
+/// Returns the index of the class whose `migrate` runs when the version of `lineage[0]` rises. The other elements are
+/// its ancestors, the parent first.
+///
+/// A class without a `migrate` uses an inherited one only if no ancestor has a version. It would otherwise run twice.
+fn find_migration_owner(lineage: &[UpgradeMembers]) -> Option<usize> {
+    let owner = lineage.iter().position(|class| class.has_migrate)?;
+    let last_versioned = lineage.iter().rposition(|class| class.has_version);
+    (owner == 0 || last_versioned == Some(0)).then_some(owner)
 }

@@ -1,6 +1,6 @@
 //! Refuses an `--accept-change` that confirms nothing. In a script, it would confirm a later change that nobody has reviewed.
 
-use super::{DeployPlan, DeployRequest, PlanError, format_acceptance, steps::list_code};
+use super::{DeployPlan, DeployRequest, PlanError, format_acceptance, list_code};
 use crate::Bundle;
 
 impl DeployPlan {

@@ -20,10 +20,22 @@ pub(super) struct VersionOwner<'a> {
     pub name: &'a str,
     /// The value of `version`, which can be inherited.
     pub static_version: u32,
-    /// 1 if the class only inherits its version, and has no `migrate`.
+    /// 1 if the class only inherits its version, and has no migration.
     pub own_version: u32,
     pub declares_version: bool,
     pub has_migration: bool,
+    /// See [`crate::Declaration::migration_versions`].
+    pub migration_versions: Option<&'a BTreeSet<u32>>,
+}
+
+impl VersionOwner<'_> {
+    /// A `migrate` of an earlier release counts as a function for every version up to that of its class.
+    pub fn has_function(&self, version: u32) -> bool {
+        match self.migration_versions {
+            Some(versions) => versions.contains(&version),
+            None => self.has_migration && version <= self.static_version,
+        }
+    }
 }
 
 /// Returns the classes of `application` by name. `bundle` is its decoded bundle.
@@ -50,6 +62,7 @@ pub(super) fn list_classes<'a>(
             own_version,
             declares_version,
             has_migration,
+            migration_versions: declaration.and_then(|declaration| declaration.migration_versions.as_ref()),
         });
         let fields = declaration.map_or(&[][..], |declaration| &declaration.fields);
         let member_names = declaration.and_then(|declaration| declaration.member_names.as_ref());

@@ -43,7 +43,7 @@ impl Planner<'_> {
         for (name, change) in changes.iter().filter(|(name, _)| !self.request.accepts_change(name)) {
             self.refusals.push(format!(
                 "the deploy {change}, so stored values would be misread; keep the existing members as they are, or raise \
-                 `version` and convert the values in `migrate` of each class that stores any, and confirm that with `{}`",
+                 `version` and convert the values in the migration of each class that stores any, and confirm that with `{}`",
                 format_acceptance(name)
             ));
         }

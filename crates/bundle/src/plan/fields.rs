@@ -36,7 +36,7 @@ pub(super) struct FieldDifferences {
 
 pub(super) struct Change {
     pub description: String,
-    /// What `migrate` must do about it.
+    /// What the migration must do about it.
     pub action: String,
     /// The field, if a built-in class declares it. No application can give that a version, so a confirmation replaces it.
     pub built_in_path: Option<String>,
@@ -183,7 +183,7 @@ fn may_have_same_type(approximate: &FieldShape, field: &FieldShape, classes: &[C
 }
 
 /// Returns [`crate::ClassGenerations::retyped_collections`] for `class`, given those of the `stored` fields. A collection
-/// can have the entries of the stored one with its name, or of a removed one that `migrate` has moved.
+/// can have the entries of the stored one with its name, or of a removed one that a migration has moved.
 pub(super) fn list_retyped_collections(
     stored: StoredFields,
     retyped_collections: &BTreeSet<String>,

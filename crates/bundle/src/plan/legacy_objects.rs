@@ -34,7 +34,7 @@ impl Planner<'_> {
                 let option = format_acceptance(name);
                 self.add_refusal(format!(
                     "an earlier release rolled {name} back from version {declared_version} to {version}, so only some \
-                     objects have run the later steps; add those steps to {name}.migrate in the active source, and run them \
+                     objects have run the later steps; add those steps to {name}.migrations in the active source, and run them \
                      on the other objects with `vatline deploy APP.ts --hotfix {option}`, or omit them for ever with \
                      `vatline migration resume {option}`"
                 ));

@@ -1,6 +1,6 @@
 //! Decides whether an application can replace the active one, and which objects it must convert.
 //!
-//! A plan reads the declarations of these two deploys, and of their code only the text of `migrate`. It needs no counts: a
+//! A plan reads the declarations of these two deploys, and never their code. It needs no counts: a
 //! refusal that depends on stored objects or messages is part of the plan, and the directory searches for those.
 
 mod acceptances;
@@ -8,17 +8,13 @@ mod classes;
 mod enumerations;
 mod fields;
 mod legacy_objects;
-mod migrate_functions;
-mod migrate_methods;
+mod migrations;
 mod name_history;
 mod queries;
 mod recovery;
 mod reverts;
 mod source_hashes;
-mod step_parts;
-mod steps;
 mod transitions;
-mod version_conditions;
 mod versions;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -29,8 +25,8 @@ use vatline_model::{ClassId, DeployNumber, admin::directory::Application};
 use self::classes::{ClassView, list_classes};
 pub use self::{acceptances::describe_unneeded_acceptance, recovery::request_conversion};
 use crate::{
-    Backfill, Bundle, ClassGenerations, DecodeError, FieldOrigin, GenerationId, MessageHistory, Precision, Schema,
-    UnreadableMessages, legacy, parser_stack::run_on_parser_stack,
+    Backfill, Bundle, ClassGenerations, Declaration, DecodeError, FieldOrigin, GenerationId, MessageHistory, Precision,
+    Schema, UnreadableMessages, legacy, parser_stack::run_on_parser_stack,
 };
 
 #[derive(Clone, Copy)]
@@ -95,7 +91,7 @@ struct Planner<'a> {
     precision: Precision,
     /// The classes of the candidate.
     class_ids: Vec<ClassId>,
-    step_checker: steps::StepChecker<'a>,
+    migration_checker: migrations::MigrationChecker<'a>,
     /// The changed methods to which a task of release 0.4.0 can reply. Only a dry run of its queue finds such a task.
     unreserved_replies: BTreeSet<(ClassId, String)>,
     refusals: Vec<String>,
@@ -124,12 +120,16 @@ impl DeployPlan {
             request: DeployRequest { mode: resolve_mode(request, active.as_ref())?, ..*request },
             precision: active_schema.precision,
             class_ids: request.candidate.classes.iter().map(|class| class.id).collect(),
-            step_checker: steps::StepChecker::new(*request, active.as_ref(), candidate.as_ref()),
+            migration_checker: migrations::MigrationChecker::new(*request, active.as_ref(), candidate.as_ref()),
             unreserved_replies: BTreeSet::new(),
             refusals: Vec::new(),
             unreadable_generations: Vec::new(),
         };
-        if candidate_schema.precision != Precision::Complete && planner.replaces_code() {
+        // Nothing could verify that the conditions of a `migrate` run each step once.
+        let has_migrate = |class: &Declaration| class.has_migration && class.migration_versions.is_none();
+        let is_outdated =
+            candidate_schema.precision != Precision::Complete || candidate_schema.declarations.iter().any(has_migrate);
+        if is_outdated && planner.replaces_code() {
             let refusal = "an earlier release compiled the bundle; deploy with the cluster's release";
             return Err(PlanError::Refused(vec![refusal.into()]));
         }
@@ -247,6 +247,12 @@ fn decode_bundle(application: &Application) -> Result<Option<Bundle>, DecodeErro
         Err(DecodeError::NotBundle { .. }) => Ok(None),
         result => result.map(Some),
     }
+}
+
+/// Returns the code of the compiled modules. The time that a deploy adds for libraries has no source.
+fn list_code(bundle: &Bundle) -> Vec<&str> {
+    let modules = bundle.modules.iter().filter(|module| !module.source_map.mappings.is_empty());
+    modules.map(|module| &*module.code).collect()
 }
 
 /// Returns [`DeployMode::Ordinary`] if and only if each class has one generation.

@@ -81,7 +81,7 @@ impl Planner<'_> {
                 if !self.request.accepts_change(&path) {
                     self.refusals.push(format!(
                         "the deploy declares {path} again, which an earlier deploy removed, so the objects have lost its \
-                         value and would start with a new one; use another name, assign it in the `migrate` of a \
+                         value and would start with a new one; use another name, assign it in the migration of a \
                          higher version, or confirm with `{}` that its initial value is right for every object",
                         format_acceptance(&path)
                     ));
@@ -125,7 +125,7 @@ fn list_paths(fields: &[FieldShape], other_fields: &[FieldShape]) -> BTreeSet<St
 }
 
 /// Returns [`NameHistory::removed_properties`]. A collection can have the entries of the active one with its name, or of a
-/// removed one that `migrate` has moved.
+/// removed one that a migration has moved.
 fn list_removed_properties(
     history: &NameHistory,
     active_fields: &[FieldShape],

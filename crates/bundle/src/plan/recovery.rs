@@ -68,7 +68,7 @@ impl Planner<'_> {
             }
             if from_version < owner.own_version && !self.request.accepts_change(name) {
                 return Err(format!(
-                    "it has {name}.version={from_version}; restore the deleted steps of `migrate` up to version \
+                    "it has {name}.version={from_version}; restore the deleted functions of {name}.migrations up to version \
                      {to_version}, and confirm that with `{}`",
                     format_acceptance(name)
                 ));

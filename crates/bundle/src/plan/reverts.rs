@@ -27,7 +27,7 @@ pub(super) fn list_unmatched_steps(
         (revert.generation.get_version(name) == Some(version)).then(|| {
             format!(
                 "the revert of {} keeps the step of {name}, which its remaining objects would never run; raise \
-                 {name}.version too, and undo that step in its `migrate`",
+                 {name}.version too, and undo that step in its migration",
                 class.name
             )
         })

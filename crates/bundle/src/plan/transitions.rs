@@ -90,7 +90,7 @@ impl Planner<'_> {
         for base in class.lineage.iter().filter(|base| base.has_migration && base.own_version > 1) {
             fields.changes.extend(active.get_owner(base.name).is_none().then(|| Change {
                 description: format!(
-                    "{} has the new base class {}, whose `migrate` would not run",
+                    "{} has the new base class {}, whose migrations would not run",
                     class.name, base.name
                 ),
                 action: "convert the stored objects".into(),
@@ -102,7 +102,8 @@ impl Planner<'_> {
             self.refusals.extend((*class_name == class.name).then(|| {
                 format!(
                     "the deploy lowers {class_name}.version from {from_version} to {to_version}, but objects may have been \
-                     migrated; keep the version if this code can read them, or raise it and convert them back in `migrate`"
+                     migrated; declare `static version = {from_version}` if this code can read them, or convert them back in \
+                     the migration of a higher version"
                 )
             }));
         }
@@ -114,8 +115,8 @@ impl Planner<'_> {
     fn plan_new_generation(&mut self, transition: &Transition) -> (GenerationId, Option<Source>) {
         let Transition { active, class, stored, stored_fields, fields, versions } = transition;
         let mut conflicts = versions.list_unconfirmed(active, class, &self.request);
-        conflicts.extend(self.step_checker.select_class(class).check_upgrade(active, class, versions));
-        conflicts.extend(self.step_checker.check_revert(class, versions));
+        conflicts.extend(self.migration_checker.list_late_functions(active, class, versions));
+        conflicts.extend(self.migration_checker.list_unreverted_steps(class, versions));
         if versions.raised.is_empty() {
             let next_version = stored.get_version(class.name).unwrap_or(1).saturating_add(1);
             conflicts.extend(fields.changes.iter().filter_map(|Change { description, action, built_in_path }| {
@@ -129,7 +130,7 @@ impl Planner<'_> {
                         format_acceptance(path)
                     )),
                     None => Some(format!(
-                        "{description}; set `static version = {next_version}` in {class_name}, and {action} in its `migrate`"
+                        "{description}; add version {next_version} to {class_name}.migrations, and {action} in that function"
                     )),
                 }
             }));
@@ -150,7 +151,7 @@ impl Planner<'_> {
         let Transition { active, class, stored, stored_fields, fields, versions, .. } = transition;
         let remedy = match self.request.mode {
             DeployMode::Revert => {
-                "to revert this class, raise its `version` by 1, and convert the migrated objects back in `migrate`"
+                "to revert this class, raise its `version` by 1 with a migration that converts the migrated objects back"
             }
             _ => {
                 "a hotfix does not migrate objects again, so it must keep the versions and the fields of the active \
@@ -177,13 +178,10 @@ impl Planner<'_> {
                 Source::Legacy(conversion)
             }
         });
-        let mut findings = self.step_checker.check_revert(class, versions);
+        let mut findings = self.migration_checker.list_unreverted_steps(class, versions);
         if findings.is_empty() {
-            findings = self.step_checker.select_class(class).check_hotfix(
-                (active, source.as_ref()),
-                (class, next_source.as_ref()),
-                versions,
-            );
+            findings = self.migration_checker.list_late_functions(active, class, versions);
+            findings.extend(self.migration_checker.list_removed_functions(active, source.as_ref(), class));
         }
         findings.into_iter().for_each(|finding| self.add_refusal(finding));
         (stored.id, next_source)
@@ -202,7 +200,7 @@ impl Planner<'_> {
             return (stored.id, None);
         };
         self.refusals.extend(versions.list_unconfirmed(active, class, &self.request));
-        for finding in self.step_checker.select_class(class).check_upgrade(active, class, versions) {
+        for finding in self.migration_checker.list_late_functions(active, class, versions) {
             self.add_refusal(finding);
         }
         let fields = FieldDifferences::new(
@@ -262,7 +260,7 @@ impl Planner<'_> {
             if !self.request.accepts_change(&path) {
                 self.add_refusal(format!(
                     "objects may have a stale value of {path}, which an earlier release kept when a deploy removed it; use \
-                     another name, or raise {}.version, assign or delete it in `migrate`, and confirm with `{}`",
+                     another name, or assign or delete it in the next version of {}.migrations, and confirm with `{}`",
                     class.name,
                     format_acceptance(&path)
                 ));

@@ -34,7 +34,7 @@ impl<'a> VersionDifferences<'a> {
                 differences.versions.push((owner.name.into(), owner.own_version));
                 continue;
             };
-            // A class that inherited its version continues it if it gains a `migrate`, or absorbs the declaring class.
+            // A class that inherited its version continues it if it gains a `migrate` of an earlier release, or absorbs the declaring class.
             let declaring_class = active.find_versioned_ancestor(owner.name);
             if owner.own_version > 1
                 && from_version < earlier.static_version
@@ -83,21 +83,18 @@ impl<'a> VersionDifferences<'a> {
         let describe_change = |&VersionChange { class_name, from_version, to_version }: &VersionChange| {
             let (earlier, option) = (active.get_owner(class_name)?, format_acceptance(class_name));
             let active_version = from_version.max(earlier.static_version);
-            if to_version - 1 > active_version {
+            let owner = class.get_owner(class_name)?;
+            if let Some(version) =
+                (active_version.saturating_add(1)..to_version).find(|&version| !owner.has_function(version))
+            {
                 return Some(format!(
-                    "the deploy raises {class_name}.version from {active_version} to {to_version}; deploy the versions \
-                     between them in order, or confirm with `{option}` that `migrate` has their steps"
-                ));
-            }
-            if let Some(base) = self.find_skipped_migration(class, class_name) {
-                return Some(format!(
-                    "{class_name}.version rises, but {base}.migrate would not run; raise {base}.version, give {class_name} a \
-                     `migrate`, or confirm with `{option}` that its objects need none"
+                    "the deploy raises {class_name}.version from {active_version} to {to_version}, and {class_name}.migrations lacks \
+                     version {version}; add that function, or confirm with `{option}` that the objects need none"
                 ));
             }
             let previous_owner = self.find_previous_owner(active, class, class_name, from_version)?;
             Some(format!(
-                "{class_name}.migrate would run from version {from_version} on objects of {}, and may repeat steps that \
+                "{class_name}.migrations would run from version {from_version} on objects of {}, and may repeat steps that \
                  they ran for the version of {previous_owner}; remove those steps, which every object has run, and \
                  confirm with `{option}`",
                 class.name
@@ -110,14 +107,7 @@ impl<'a> VersionDifferences<'a> {
             .collect()
     }
 
-    /// If no `migrate` runs, returns an ancestor of `owner_name` that has one.
-    fn find_skipped_migration(&self, class: &ClassView<'a>, owner_name: &str) -> Option<&'a str> {
-        let has_step = class.lineage.iter().any(|owner| owner.has_migration && self.is_raised(owner.name));
-        let mut ancestors = class.lineage.iter().take_while(|ancestor| ancestor.name != owner_name);
-        ancestors.find(|ancestor| ancestor.has_migration && !has_step).map(|ancestor| ancestor.name)
-    }
-
-    /// Returns another versioned class of the hierarchy whose steps can be in the `migrate` of `owner_name`.
+    /// Returns another versioned class of the hierarchy whose steps can be in the migrations of `owner_name`.
     fn find_previous_owner(
         &self,
         active: &ClassView<'a>,
@@ -127,15 +117,23 @@ impl<'a> VersionDifferences<'a> {
     ) -> Option<&'a str> {
         let index = active.lineage.iter().position(|owner| owner.name == owner_name)?;
         let earlier = class.get_owner(owner_name)?.has_migration.then_some(active.lineage[index])?;
+        let new_versions =
+            class.get_owner(owner_name)?.migration_versions?.iter().filter(|&&version| version > from_version);
         let mut others = active.lineage.iter().enumerate().filter(|&(other_index, other)| {
             other_index != index && find_version(&self.stored_versions, other.name).unwrap_or(other.own_version) > 1
         });
         let (_, previous_owner) = others.find(|&(other_index, other)| match class.get_owner(other.name) {
             // It leaves the hierarchy, and `owner_name` does not continue its versions.
             None => earlier.own_version == earlier.static_version,
+            // It loses a function whose key `owner_name` gains.
+            Some(kept)
+                if new_versions.clone().any(|&version| other.has_function(version) && !kept.has_function(version)) =>
+            {
+                true
+            }
             // Its steps are deleted now, or were before `owner_name` got its first version.
             Some(kept) if !kept.has_migration => other.has_migration || from_version == 1,
-            // It could call this `migrate` through `super`.
+            // In an earlier release it could call this `migrate` through `super`.
             Some(_) => other_index > index && earlier.has_migration && !earlier.declares_version,
         })?;
         Some(previous_owner.name)

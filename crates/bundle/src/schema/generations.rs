@@ -49,7 +49,7 @@ pub struct ClassGenerations {
 pub struct NameHistory {
     /// The fields, and the nested properties as `field.property`, that earlier deploys removed.
     pub removed_paths: BTreeSet<String>,
-    /// The removed fields that return in the source's conversion without an `--accept-change`. Its `migrate` must use them.
+    /// The removed fields that return in the source's conversion without an `--accept-change`. Its migration must use them.
     pub returning_fields: BTreeSet<String>,
     /// For each of the `retyped_collections`, the properties that the object types of its entries have lost.
     pub removed_properties: BTreeMap<String, super::RemovedProperties>,

@@ -80,10 +80,13 @@ pub struct Declaration {
     /// The names of its methods and accessors, including the inherited ones. `None` up to release 0.4.0.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub member_names: Option<BTreeSet<String>>,
-    /// Whether the class itself has a `static version`.
+    /// Whether the class itself has a `static version`, or a function in `static migrations`.
     pub declares_version: bool,
-    /// Whether a `migrate` runs when the version of this class rises. See [`find_migration_owner`].
+    /// Whether a `migrate` runs when the version of this class rises. The compiler generates it from `static migrations`.
     pub has_migration: bool,
+    /// The keys of the class's own `static migrations`. `None` up to release 0.5.0, whose applications wrote `migrate` themselves.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub migration_versions: Option<BTreeSet<u32>>,
     /// The [`ValueType::enum_members`] of the parameters, by the name of the method. Empty ones are absent.
     pub parameter_enum_members: BTreeMap<String, EnumMembers>,
 }
@@ -274,23 +277,6 @@ impl Declaration {
 pub fn format_field_name(stored_name: &str) -> String {
     let private_name = stored_name.strip_prefix('#').and_then(|name| name.split_once('.'));
     private_name.map_or_else(|| stored_name.to_owned(), |(_, name)| format!("#{name}"))
-}
-
-/// Which of the two members a class declares itself.
-#[derive(Clone, Copy)]
-pub struct UpgradeMembers {
-    pub has_version: bool,
-    pub has_migrate: bool,
-}
-
-/// Returns the index of the class whose `migrate` runs when the version of `lineage[0]` rises. The other elements are
-/// its ancestors, the parent first.
-///
-/// A class without a `migrate` uses an inherited one only if no ancestor has a version. It would otherwise run twice.
-pub fn find_migration_owner(lineage: &[UpgradeMembers]) -> Option<usize> {
-    let owner = lineage.iter().position(|class| class.has_migrate)?;
-    let last_versioned = lineage.iter().rposition(|class| class.has_version);
-    (owner == 0 || last_versioned == Some(0)).then_some(owner)
 }
 
 impl fmt::Display for ValueType {

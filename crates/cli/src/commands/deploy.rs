@@ -45,7 +45,7 @@ pub struct Arguments {
     /// During a backfill, replace the code that upgrades the remaining objects.
     #[arg(long = "hotfix")]
     is_hotfix: bool,
-    /// During a backfill, return to the earlier fields. Only the objects that were upgraded run `migrate`.
+    /// During a backfill, return to the earlier fields. Only the objects that were upgraded run its migration.
     #[arg(long = "revert", conflicts_with = "is_hotfix")]
     is_revert: bool,
     /// Confirm a change that the cluster cannot verify, by the name in its refusal. It can be repeated.

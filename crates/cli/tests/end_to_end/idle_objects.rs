@@ -15,6 +15,22 @@ const RELEASES: [&str; 3] = ["0.1.0", "0.2.0", "0.3.0"];
 const INITIALIZER_OPTIONS: [&str; 3] =
     ["--accept-change=Item.#tags", "--accept-change=Item.fee", "--accept-change=Item.isSold"];
 
+/// Replaces the `version` and the `migrate` of deploy 4 or 5 of `app.ts.in` with `static migrations`.
+fn rewrite_migration(source: &str) -> String {
+    let lines = source.lines().map(|line| match line.split(" // ").next().unwrap_or_default() {
+        "  static version = 3;" | "  static version = 4;" => "",
+        "  protected async migrate(fromVersion: number) {" if source.contains("version = 4") => {
+            "static migrations = { 4() {"
+        }
+        "  protected async migrate(fromVersion: number) {" => "static migrations = {",
+        "    if (fromVersion < 2) {" => "2() {",
+        "    if (fromVersion < 3) {" => ", async 3() {",
+        "    this.steps.push(fromVersion + 1);" => "this.steps.push(4); }",
+        _ => line,
+    });
+    Vec::from_iter(lines).join("\n")
+}
+
 struct Fixture {
     directory: TempDir,
     /// Whether the active deploy has them, so that the next one needs no `--accept-change`.
@@ -31,7 +47,7 @@ impl Fixture {
         assert!(Command::new("tar").args(["-xJf", &path]).current_dir(&directory).status().unwrap().success());
         // The archive has the sources as its release compiled them.
         for path in ["deploy-4.ts", "deploy-5.ts"].map(|name| directory.path().join(name)) {
-            let source = fs::read_to_string(&path).unwrap();
+            let source = rewrite_migration(&fs::read_to_string(&path).unwrap());
             fs::write(&path, source.replace("extends Persistent {", "extends Persistent { static queries = ['read'];"))
                 .unwrap();
         }

@@ -142,7 +142,7 @@ fn deploy_checks_and_upgrades_the_objects_of_idle_vats() {
     cluster.assert_failure(&["deploy", path.to_str().unwrap()], "invalid_request");
     deploy_source(
         &cluster,
-        &SOURCE.replace("balance = 0;", "static version = 2; balance = 0; protected migrate() { this.balance *= 10; }"),
+        &SOURCE.replace("balance = 0;", "balance = 0; static migrations = { 2() { this.balance *= 10; } };"),
     );
     wait_until(|| cluster.run_json(&["migration", "status"])["state"] == json!("stable"));
     users.iter().for_each(|user| assert_eq!(add_amount(&cluster, user, "0"), 10));

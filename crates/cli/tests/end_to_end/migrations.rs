@@ -16,13 +16,13 @@ use crate::{
 
 const FIRST_MEMBERS: &str = "dollars = 5;";
 /// It fails for the objects that meet `CONDITION`.
-const SECOND_MEMBERS: &str = "static version = 2; cents = 0;
-    migrate() {
+const SECOND_MEMBERS: &str = "cents = 0;
+    static migrations = { 2() {
       if (CONDITION) throw new Error(`no price for item ${this.index}`);
       this.cents = 100 * (this as any).dollars; delete (this as any).dollars; this.steps.push('to cents');
-    }";
-const REVERTED_MEMBERS: &str = "static version = 3; dollars = 0;
-    migrate() { this.dollars = (this as any).cents / 100; delete (this as any).cents; this.steps.push('to dollars'); }";
+    } };";
+const REVERTED_MEMBERS: &str = "dollars = 0;
+    static migrations = { 3() { this.dollars = (this as any).cents / 100; delete (this as any).cents; this.steps.push('to dollars'); } };";
 
 /// Writes an application whose class `Item` has `members`, and returns its path.
 fn write_items(cluster: &TestCluster, members: &str) -> String {
@@ -109,7 +109,7 @@ fn a_dry_run_stores_nothing_and_a_backfill_upgrades_idle_objects() {
 
     assert_eq!(cluster.run_json(&["deploy", &path])["migration_state"], "backfilling");
     // This version has no step for the first one, so it is right only after the backfill.
-    cluster.run(&["deploy", &write_items(&cluster, "static version = 3; cents = 0; migrate() { this.cents++; }")]);
+    cluster.run(&["deploy", &write_items(&cluster, "cents = 0; static migrations = { 3() { this.cents++; } };")]);
     wait_until_stable(&cluster);
     assert!(cluster.run(&["inspect", &item]).contains("501"));
     assert_eq!(count_values(&cluster), json!({",501,to cents": 200}));
@@ -130,7 +130,7 @@ fn a_deploy_waits_for_failed_objects_until_a_hotfix_converts_them() {
     });
     let path = write_second_version(&cluster, "false");
     cluster.assert_failure(&["deploy", "--timeout=1", &path], "remaining_count=20");
-    let third_path = write_items(&cluster, "static version = 3; cents = 0; migrate() { this.cents++; }");
+    let third_path = write_items(&cluster, "cents = 0; static migrations = { 3() { this.cents++; } };");
     thread::scope(|scope| {
         scope.spawn(|| cluster.run(&["deploy", "--timeout=120", &third_path]));
         cluster.run(&["deploy", "--hotfix", &path]);
@@ -222,10 +222,10 @@ fn a_migration_that_exceeds_the_limits_of_a_transaction_is_refused() {
     for start in (0..130_000).step_by(10_000) {
         cluster.run(&["call", "root", "add", &start.to_string(), "--timeout-ms=60000"]);
     }
-    let second_members = "static version = 2; listings = new PersistentMap<number, { price: number; currency: string }>();
-        async migrate() {
+    let second_members = "listings = new PersistentMap<number, { price: number; currency: string }>();
+        static migrations = { async 2() {
           for (const [id, listing] of await this.listings.scan()) this.listings.set(id, { ...listing, currency: 'USD' });
-        }";
+        } };";
     cluster.assert_failure(&["deploy", "--timeout=120", write_catalog(second_members)], "limit_exceeded");
     assert_eq!(cluster.run(&["call", "root", "getName"]), "7");
 }
@@ -234,14 +234,16 @@ fn a_migration_that_exceeds_the_limits_of_a_transaction_is_refused() {
 fn a_dry_run_counts_the_vats_that_a_migration_creates() {
     let cluster = TestCluster::start(1);
     let write_source = |version: u32, placement: &str| {
+        let migration =
+            format!("async 2() {{ for (let index = 0; index < 2049; index++) await create(User, [], {placement}); }}");
+        let functions = if version == 2 { &*migration } else { "" };
         let source = format!(
             "import {{ Persistent, create, type Ref }} from 'vatline';
              export class User extends Persistent {{}}
              export default class Root extends Persistent {{
-               static version = {version};
+               static migrations = {{ {functions} }};
                near?: Ref<User>;
                async addUser() {{ this.near = await create(User, [], {{ newVat: true }}); }}
-               async migrate() {{ for (let index = 0; index < 2049; index++) await create(User, [], {placement}); }}
              }}"
         );
         let path = cluster.temporary_directory.path().join("app.ts");

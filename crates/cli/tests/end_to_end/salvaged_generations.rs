@@ -11,9 +11,8 @@ use crate::{
     harness::{TestCluster, wait_until},
 };
 
-const MIGRATION: &str = "protected migrate(fromVersion: number) {
-  if (fromVersion < 2) { this.cents = (this as any).dollars * 100; delete (this as any).dollars; }
-}";
+const MIGRATION: &str =
+    "static migrations = { 2() { this.cents = (this as any).dollars * 100; delete (this as any).dollars; } };";
 
 /// Returns the path of an application whose class `Item` has `members`.
 fn write_application(cluster: &TestCluster, name: &str, members: &str) -> String {
@@ -30,10 +29,10 @@ fn write_application(cluster: &TestCluster, name: &str, members: &str) -> String
 #[test]
 fn a_salvage_lists_the_objects_from_before_a_backfill_and_a_deploy_converts_them() {
     let cluster = TestCluster::start(5);
-    let members = "static version = 2; cents = 0; read() { return this.cents; }";
+    let members = "cents = 0; read() { return this.cents; }";
     let first = write_application(&cluster, "first.ts", "dollars = 7; read() { return this.dollars; }");
     let migrating = write_application(&cluster, "migrating.ts", &format!("{members} {MIGRATION}"));
-    let last = write_application(&cluster, "last.ts", members);
+    let last = write_application(&cluster, "last.ts", &format!("{members} static version = 2;"));
     cluster.run(&["deploy", &first]);
     let item = cluster.run(&["call", "root", "add"]);
     let timeline = parse_token(&item).unwrap().reference.timeline;
@@ -69,7 +68,7 @@ fn a_salvage_lists_the_objects_from_before_a_backfill_and_a_deploy_converts_them
     let conversion = format!("--convert=Item={first}");
     restored.assert_failure(&["deploy", &last, &format!("--convert=Item@2={first}")], "is the current generation");
     restored.assert_failure(&["deploy", &last, &format!("--convert=Other={first}")], "names no class");
-    restored.assert_failure(&["deploy", &last, &conversion], "restore the deleted steps");
+    restored.assert_failure(&["deploy", &last, &conversion], "restore the deleted functions of Item.migrations");
     restored.assert_failure(&["deploy", &last, &conversion, "--accept-change=Item"], "dollars");
     restored.run(&["deploy", &migrating, &conversion, "--accept-change=Item"]);
     // This deploy waits for the backfill.

@@ -7,6 +7,8 @@ use serde_json::{Value as Json, json};
 use crate::{backup::restore_cluster, harness::TestCluster, migrations::wait_until_stable};
 
 const RELEASED_SOURCE: &str = include_str!("../fixtures/upgrades/second.ts");
+/// [`RELEASED_SOURCE`] as the compiler's error asks to rewrite it.
+const REWRITTEN_SOURCE: &str = include_str!("../fixtures/upgrades/rewritten.ts");
 
 /// Returns the path of the file.
 fn write_source(cluster: &TestCluster, name: &str, source: &str) -> String {
@@ -42,7 +44,7 @@ fn a_query_shows_the_upgraded_values_that_later_calls_see() {
     let cluster = TestCluster::start(3);
     cluster.run(&["deploy", &write_items(&cluster, "app.ts", "")]);
     cluster.run(&["call", "root", "fill", "100"]);
-    let members = "static version = 2; id = Math.random(); tag?: Ref<Tag>; async migrate() { BODY }";
+    let members = "id = Math.random(); tag?: Ref<Tag>; static migrations = { async 2() { BODY } };";
 
     let faulty_path = write_items(&cluster, "app.ts", &members.replace("BODY", "throw new Error('faulty');"));
     cluster.run(&["deploy", "--check-limit=0", &faulty_path]);
@@ -68,7 +70,7 @@ fn a_check_changes_nothing_and_one_of_two_conflicting_deploys_is_refused() {
     assert_eq!(cluster.run_json(&["deploy", "--check", &renamed_path]), json!({"version": 2, "dry_run": null}));
     cluster.run(&["call", "root", "fill", "1"]);
     cluster.assert_failure(&["deploy", "--check", &renamed_path], "removes Item.sold");
-    cluster.assert_failure(&["deploy", &renamed_path], "set `static version = 2` in Item");
+    cluster.assert_failure(&["deploy", &renamed_path], "add version 2 to Item.migrations");
 
     let paths = [("a.ts", "sold = true; note = 0;"), ("b.ts", "sold = true; note = '';")]
         .map(|(name, members)| write_items(&cluster, name, members));
@@ -106,12 +108,16 @@ fn objects_of_the_first_release_finish_their_migrations_exactly_once() {
         ("max: 1000", "max: 9", "Root.#stock: expected Counter with { min: 0, max: 9 }"),
         ("new PersistentMap", "new Map", "got a PersistentMap"),
     ] {
-        let path = write_source(&cluster, "app.ts", &RELEASED_SOURCE.replace(old_text, new_text));
+        let path = write_source(&cluster, "app.ts", &REWRITTEN_SOURCE.replace(old_text, new_text));
         cluster.assert_failure(&["deploy", &path], expected);
     }
-    cluster.run(&["deploy", &write_source(&cluster, "app.ts", RELEASED_SOURCE)]);
+    cluster.assert_failure(
+        &["deploy", &write_source(&cluster, "app.ts", RELEASED_SOURCE)],
+        "Migrations<Base> = { 2() { ... } }",
+    );
+    cluster.run(&["deploy", &write_source(&cluster, "app.ts", REWRITTEN_SOURCE)]);
     assert_eq!(read_object(&cluster, "call", &root), json!([["Base 1", "Root 1"], 5]));
-    let source = RELEASED_SOURCE.replacen("version = 2", "version = 3", 1);
+    let source = REWRITTEN_SOURCE.replacen("    2() {", "    3() { this.steps.push('Base 2'); }, 2() {", 1);
     cluster.run(&["deploy", &write_source(&cluster, "app.ts", &source)]);
     for object in [root, outdated] {
         assert_eq!(read_object(&cluster, "call", &object), json!([["Base 1", "Root 1", "Base 2"], 5]));
@@ -124,12 +130,12 @@ fn a_deploy_without_a_query_list_keeps_the_stored_code_and_offers_a_list() {
     let (cluster, [root, ..]) = restore_fixture("upgrades");
     cluster.run(&["migration", "resume", "--yes"]);
     let list = r#"static queries = ["read"];"#;
-    let path = write_source(&cluster, "app.ts", &RELEASED_SOURCE.replace(list, ""));
+    let path = write_source(&cluster, "app.ts", &REWRITTEN_SOURCE.replace(list, ""));
     cluster.assert_failure(&["deploy", &path], r#"Root in app.ts: static queries = ["make", "read"];"#);
     let state = read_object(&cluster, "query", &root);
     cluster.assert_failure(&["query", &root, "make"], "read_only");
 
-    cluster.run(&["deploy", &write_source(&cluster, "app.ts", RELEASED_SOURCE)]);
+    cluster.run(&["deploy", &write_source(&cluster, "app.ts", REWRITTEN_SOURCE)]);
     assert_eq!(read_object(&cluster, "query", &root), state);
     cluster.assert_failure(&["query", &root, "make"], r#"list it in Root with `static queries = ["make"]`"#);
 }
@@ -157,7 +163,7 @@ fn a_query_in_the_only_running_slot_commits_its_upgrades() {
     cluster.run(&["deploy", &write_items(&cluster, "app.ts", "")]);
     cluster.run(&["call", "root", "fill", "2"]);
     // The backfill must leave the objects to the query.
-    let members = "static version = 2; id = 1; migrate() { this.id++; }";
+    let members = "id = 1; static migrations = { 2() { this.id++; } };";
     cluster.run(&[
         "deploy",
         "--check-limit=0",

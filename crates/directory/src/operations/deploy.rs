@@ -163,7 +163,7 @@ pub fn check_application(application: &Application, previous: Option<&Deploy>) -
     }
 }
 
-/// Refuses a deploy that another migration has overtaken. With the same `version`, its own `migrate` would never run.
+/// Refuses a deploy that another migration has overtaken. With the same `version`, its own migration would never run.
 fn check_active_versions(active: &Application, expected_versions: &BTreeMap<String, u32>) -> Result<(), Failure> {
     active.classes.iter().try_for_each(|class| match expected_versions.get(&class.name) {
         Some(&expected) if expected != class.version => refuse_request(format!(

@@ -11,7 +11,7 @@ use crate::{
     operator::{LIVENESS_TIMEOUT, retry_until_timeout},
 };
 
-/// With their slow `migrate`, these make the backfill of a vat last for seconds.
+/// With their slow migration, these make the backfill of a vat last for seconds.
 const IDLE_OBJECTS_PER_VAT: i64 = 400;
 
 impl Nemesis<'_> {

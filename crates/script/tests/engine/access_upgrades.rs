@@ -13,7 +13,7 @@ use vatline_value::Value;
 use crate::{cluster::*, harness::*};
 
 const TILL_COUNT: usize = 4;
-/// The last statement of `Till.migrate`. Each commutes with the others, and with each of [`STATEMENTS`].
+/// The last statement of the migration of `Till`. Each commutes with the others, and with each of [`STATEMENTS`].
 const MIGRATIONS: [&str; 7] = [
     "",
     "await this.shop.addRevenue(this.cash); this.cash = 0;",
@@ -106,8 +106,8 @@ fn random_programs_have_the_same_results_before_and_after_the_backfill() {
     let fetch_modes = select(vec![FetchMode::Local, FetchMode::Blocking, FetchMode::Repeating]);
     let programs = (vec(vec((0..STATEMENTS.len(), 0..TILL_COUNT), 1..4), 1..4), fetch_modes);
     let till_members = format!(
-        "static version = 2; settings = DEFAULT_SETTINGS;
-         async migrate() {{ switch (this.kind) {{ {} }} }}
+        "settings = DEFAULT_SETTINGS;
+         static migrations = {{ async 2() {{ switch (this.kind) {{ {} }} }} }};
          edit() {{ this.cart.push(1); return ++this.settings.editCount; }}",
         format_cases(&MIGRATIONS)
     );
@@ -153,7 +153,7 @@ fn an_upgrade_reads_committed_state_and_outlasts_an_aborted_call() {
         let mut harness = Harness::new(&format_source(""));
         let item = harness.call("make", &[]).unwrap();
         harness
-            .deploy(&format_source("static version = 2; async migrate() { this.total = await this.root.getCash(); }"));
+            .deploy(&format_source("static migrations = { async 2() { this.total = await this.root.getCash(); } };"));
         expect_failure(harness.call("borrow", &[item, parse_json(cents)]), ErrorCode::ApplicationError, "total=100");
         assert_eq!(harness.list_source_objects(), []);
     }
@@ -216,12 +216,12 @@ fn upgrade_in_both_orders(
         let objects = harness.call("make", &[]).unwrap();
         harness.deploy(&format_source(
             &format!(
-                "static version = 2; async migrate() {{ const {{ auditor, ledger }} = this; {branch_migration} }}"
+                "static migrations = {{ async 2() {{ const {{ auditor, ledger }} = this; {branch_migration} }} }};"
             ),
             &format!(
-                "static version = 2; settings = DEFAULT_SETTINGS;
+                "settings = DEFAULT_SETTINGS;
                  edit() {{ this.cart.push(1); return ++this.settings.editCount; }}
-                 async migrate() {{ const {{ branch, ledger }} = this; {auditor_migration} }}"
+                 static migrations = {{ async 2() {{ const {{ branch, ledger }} = this; {auditor_migration} }} }};"
             ),
         ));
         harness.call("read", &[objects[0].clone(), objects[1].clone(), Value::Bool(is_reversed)])
@@ -309,7 +309,7 @@ fn a_migration_is_not_repeated_for_each_of_thousands_that_interleave_with_it() {
         // A repetition for each track makes over 12 million calls, which exceed even this harness's CPU limit.
         let mut harness = Harness::new(&format_source("", ""));
         harness.expect_success("make");
-        let format_migration = |steps: &str| format!("static version = 2; async migrate() {{ {steps} }}");
+        let format_migration = |steps: &str| format!("static migrations = {{ async 2() {{ {steps} }} }};");
         harness.deploy(&format_source(&format_migration(album_steps), &format_migration(track_steps)));
         harness.call("read", &[])
     };
@@ -355,6 +355,6 @@ fn a_call_commits_if_only_its_discarded_execution_lacks_memory() {
     harness.engine.set_memory_budget(&vatline_model::MemoryBudget::new(1 << 30, || 1 << 30));
     let arguments = [harness.call("make", &[]).unwrap()];
     expect_failure(harness.call("allocate", &arguments), ErrorCode::Overloaded, "memory");
-    harness.deploy(&format_source("static version = 2; migrate() { destroy(this); }"));
+    harness.deploy(&format_source("static migrations = { 2() { destroy(this); } };"));
     expect_json(harness.call("allocate", &arguments), "0");
 }

@@ -21,8 +21,12 @@ pub fn format_item(members: &str) -> String {
     format!("export class Item extends Persistent {{ {members}\n {list} read() {{ return {{ ...this }}; }} }}")
 }
 
+/// `steps` is the body of the only migration.
 pub fn format_version(version: u32, members: &str, steps: &str) -> String {
-    format_item(&format!("static version = {version}; {members} async migrate(from: number) {{ {steps} }}"))
+    match version {
+        1 => format_item(members),
+        _ => format_item(&format!("{members} static migrations = {{ async {version}() {{ {steps} }} }};")),
+    }
 }
 
 impl Cluster {

@@ -18,7 +18,7 @@ fn a_removed_field_must_lose_its_value() {
         for removal in [&deletion, "this.sold = undefined"].into_iter().take(if member == ".sold" { 2 } else { 1 }) {
             let (mut cluster, item) = store_item(declaration);
             let copy = format!("this.isSold = (this as any){member} !== undefined;");
-            for steps in ["", &copy, &format!("if (from + 1 === 3) {{ {copy} {removal} }}")] {
+            for steps in ["", &copy, &format!("if (Item.version === 3) {{ {copy} {removal} }}")] {
                 cluster.deploy_hotfix(&format_version(2, "isSold = false;", steps));
                 cluster.expect_invalid_upgrade(
                     item,
@@ -54,7 +54,7 @@ fn an_undeclared_field_keeps_its_value_under_a_new_initializer_only_by_an_assign
     let format_source = |step: &str| {
         format!(
             "export default class Root extends Persistent {{
-               static version = 2; map = new PersistentMap(); migrate() {{ {step} }} read() {{ return this.map.get(1); }}
+               map = new PersistentMap(); static migrations = {{ 2() {{ {step} }} }}; read() {{ return this.map.get(1); }}
              }}"
         )
     };
@@ -200,7 +200,7 @@ fn a_property_that_moves_to_another_path_must_lose_its_value() {
     for old_members in layouts {
         for new_members in layouts.into_iter().filter(|&other| other != old_members) {
             let (mut cluster, item) = store_item(old_members);
-            cluster.expect_refusal(&format_item(new_members), "set `static version = 2` in Item");
+            cluster.expect_refusal(&format_item(new_members), "add version 2 to Item.migrations");
             cluster.deploy(&format_version(2, new_members, ""));
             cluster.expect_invalid_upgrade(item, "sold");
         }
@@ -223,8 +223,8 @@ fn converted_entries_are_read() {
     let (mut cluster, item) = store_item("m = new PersistentMap<string, string>(); fill() { this.m.set('1', '5'); }");
     cluster.harness.call_on(item, "fill", &[]).unwrap();
     cluster.deploy(&format_item(
-        "static version = 2; m = new PersistentMap<number, number>(); get() { return this.m.scan(); }
-         async migrate() { for (const [key, value] of await this.m.scan()) { this.m.delete(key); this.m.set(+key, +value); } }",
+        "m = new PersistentMap<number, number>(); get() { return this.m.scan(); }
+         static migrations = { async 2() { for (const [key, value] of await this.m.scan()) { this.m.delete(key); this.m.set(+key, +value); } } };",
     ));
     expect_json(cluster.harness.call_on(item, "get", &[]), "[[1, 5]]");
 }

@@ -6,30 +6,37 @@ use std::collections::BTreeMap;
 
 use rand::{Rng, SeedableRng, rngs::SmallRng, seq::IteratorRandom};
 use serde_json::json;
-use vatline_bundle::DeployMode;
 use vatline_model::{ErrorCode, InvocationKind, Reference};
 
 use crate::{cluster::*, harness::*, initializers::format_hierarchy};
 
 #[test]
 fn an_old_step_cannot_affect_a_later_one() {
-    let members = "price = 7; email = '';";
-    let early_return = "if (from < 1 + 1) { if (!this.email) return; this.email = 'sent'; }";
-    let format_cases =
-        |cases| format!("try {{ switch (from) {{ case 1: JSON.parse(this.email); {cases} }} }} catch {{}}");
+    let early_return = "2() { if (!this.email) return; this.email = 'sent'; },";
     for (second_steps, third_steps) in [
-        (early_return, &*format!("{early_return} if (from < 3) this.price *= 100;")),
-        (&format_cases(""), &format_cases("case 2: this.price *= 100;")),
-        ("if (from < 2) this.price *= RATE;", "if (from < 2) this.price *= RATE;"),
-        ("await (getRef(this) as any)['con' + 'vert']();", ""),
+        (early_return, &*format!("{early_return} 3() {{ this.price *= 100; }}")),
+        ("2() { this.price *= RATE; }", "3() {}, 2() { this.price *= RATE; }"),
+        ("async 2() { await (getRef(this) as any)['con' + 'vert'](); }", "3() {}"),
     ] {
-        let (mut cluster, item) = store_item(members);
-        for (version, rate, steps) in [(2, 100, second_steps), (3, 5, third_steps)] {
-            let item = format_version(version, &format!("{members} convert() {{ this.price *= RATE; }}"), steps);
-            cluster.deploy(&format!("const RATE = {rate}; {item}"));
+        let (mut cluster, item) = store_item("price = 7; email = '';");
+        for (rate, steps) in [(100, second_steps), (5, third_steps)] {
+            let members = format!(
+                "price = 7; email = ''; convert() {{ this.price *= RATE; }} static migrations = {{ {steps} }};"
+            );
+            cluster.deploy(&format!("const RATE = {rate}; {}", format_item(&members)));
         }
         cluster.expect_fields(item, r#"{"price": 700, "email": ""}"#);
     }
+}
+
+#[test]
+fn one_deploy_runs_its_functions_in_the_order_of_their_versions() {
+    let (mut cluster, item) = store_item("steps: number[] = [];");
+    let functions = String::from_iter(
+        (2..12).rev().map(|version| format!("async {version}() {{ await null; this.steps.push({version}); }},")),
+    );
+    cluster.deploy(&format_item(&format!("steps: number[] = []; static migrations = {{ {functions} }};")));
+    cluster.expect_fields(item, r#"{"steps": [2, 3, 4, 5, 6, 7, 8, 9, 10, 11]}"#);
 }
 
 #[test]
@@ -64,7 +71,7 @@ fn a_revert_raises_the_version_of_an_object_that_it_does_not_write() {
         let stored = decode_execution(cluster.harness.execute(InvocationKind::Inspect, item, "", &[])).unwrap();
         assert_eq!(stored.to_json()["version"], expected_version);
     }
-    cluster.deploy(&format_version(4, "price = 5;", "this.price += from;"));
+    cluster.deploy(&format_version(4, "price = 5;", "this.price += 3;"));
     [idle, migrated].into_iter().for_each(|item| cluster.expect_fields(item, r#"{"price": 8}"#));
 }
 
@@ -72,7 +79,7 @@ const MODULUS: u32 = 1009;
 
 type Fields = BTreeMap<String, u32>;
 
-/// The code of one deploy. Its step computes each of `outputs` from `input` and `fromVersion`, and deletes `removed`.
+/// The code of one deploy. Its step computes each of `outputs` from `input` and the stored version, and deletes `removed`.
 #[derive(Clone, Default)]
 struct Release {
     version: u32,
@@ -105,7 +112,7 @@ impl Release {
         let Self { input, factor, is_faulty, .. } = self;
         let fields = String::from_iter(self.fields.iter().map(|(name, value)| format!("{name} = {value};")));
         let assignments =
-            self.outputs.iter().map(|name| format!("this.{name} = (input * {factor} + from) % {MODULUS};"));
+            self.outputs.iter().map(|name| format!("this.{name} = (input * {factor} + Item.version - 1) % {MODULUS};"));
         let steps =
             String::from_iter(assignments.chain(self.removed.iter().map(|name| format!("delete this.{name};"))));
         format_version(
@@ -199,18 +206,6 @@ impl History {
         self.cluster.accepted_changes.extend(self.release.fields.keys().map(|name| format!("Item.{name}")));
     }
 
-    /// A release without a step also gets new statements in `migrate`, and one with a step can repeat a statement.
-    fn confirm_unused_statements(&mut self, mode: DeployMode) {
-        self.confirm_returning_fields();
-        let result = self.cluster.plan_in_mode(&self.release.format_source(), mode);
-        let is_refused = result.is_err_and(|refusal| {
-            let [repeat_count, finding_count] =
-                ["would run again", "`--accept-change Item`"].map(|text| refusal.matches(text).count());
-            !self.release.has_step || (repeat_count > 0 && repeat_count == finding_count)
-        });
-        self.cluster.accepted_changes.extend(is_refused.then(|| "Item".into()));
-    }
-
     fn deploy_successor(&mut self) -> &'static str {
         let (rng, stored) = (&mut self.rng, &self.release.fields);
         let has_step = rng.random_ratio(3, 4);
@@ -224,7 +219,7 @@ impl History {
         let converted =
             Vec::from_iter(self.objects.iter().map(|object| self.release.convert_fields(object.fields.as_ref()?)));
         let source = self.release.format_source();
-        self.confirm_unused_statements(DeployMode::Ordinary);
+        self.confirm_returning_fields();
         assert_eq!(self.cluster.check_deploy(&source).is_ok(), converted.iter().all(Option::is_some));
         self.cluster.deploy(&source);
         self.cluster.accepted_changes.clear();
@@ -237,7 +232,7 @@ impl History {
     fn deploy_hotfix(&mut self) -> &'static str {
         (self.release.factor, self.release.is_faulty) = (self.rng.random_range(2..MODULUS), false);
         self.release.fields.values_mut().for_each(|initial| *initial += 1);
-        self.confirm_unused_statements(DeployMode::Hotfix);
+        self.confirm_returning_fields();
         self.cluster.deploy_hotfix(&self.release.format_source());
         self.cluster.accepted_changes.clear();
         for object in &mut self.objects {
@@ -251,7 +246,7 @@ impl History {
     fn deploy_revert(&mut self) -> &'static str {
         let fields = std::mem::replace(&mut self.source_fields, self.release.fields.clone());
         self.release = self.release.generate_successor(&mut self.rng, fields, true);
-        self.confirm_unused_statements(DeployMode::Revert);
+        self.confirm_returning_fields();
         self.cluster.deploy_revert(&self.release.format_source());
         self.cluster.accepted_changes.clear();
         for object in &mut self.objects {

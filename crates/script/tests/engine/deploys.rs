@@ -11,7 +11,7 @@ fn a_change_that_would_misread_objects_is_refused_only_if_there_are_objects() {
         ("sold = false;", "#sold = false;", "removes Item.sold"),
         ("", "fee: number; constructor() { super(); this.fee = 1; }", "Item.fee is new and has no initializer"),
         ("", "constructor() { super(); this.fee = 1; }", "Item.fee is new"),
-        ("", "constructor(public fee: number) { super(); }", "set `static version = 2` in Item, and assign it"),
+        ("", "constructor(public fee: number) { super(); }", "add version 2 to Item.migrations, and assign it"),
         ("n = new Counter();", "n = new Counter(0, { min: 0 });", "from Counter to Counter with { min: 0 }"),
         ("n = new Counter(0, { max: 2 * 5 });", "n = new Counter(0, { max: 20 });", "{ max: 10 } to"),
         (
@@ -31,8 +31,11 @@ fn a_change_that_would_misread_objects_is_refused_only_if_there_are_objects() {
         ("m = new Map<string, number>();", "m = new Map<number, number>();", "Item.m changes"),
         ("m = new PersistentMap<string, number>();", "m = new PersistentMap<string, bigint>();", "convert its entries"),
         ("m = new PersistentList<number>();", "m = new PersistentMap<number, number>();", "Item.m changes"),
-        ("a = 1;", "a = 1; b = 0; migrate() { this.b = this.a; }", "Item.migrate is new"),
-        ("static version = 2; a = 1;", "static version = 2; a = 1; migrate() { this.a *= 2; }", "Item.migrate is new"),
+        (
+            "static version = 2; a = 1;",
+            "a = 1; static migrations = { 2() { this.a *= 2; } };",
+            "has a new function for version 2",
+        ),
         ("a = 1; b = 2;", "a = 1;", "removes Item.b"),
         ("list = [];", "list: string[] = [];", "Item.list changes"),
     ] {
@@ -53,7 +56,7 @@ fn a_change_that_reads_objects_correctly_is_accepted() {
         ("terms = { rate: 1 };", "terms: { rate: number; cap?: number } = { rate: 1 };"),
         ("tree?: Tree;", "tree?: { children: Tree[]; label?: string };"),
         ("n = new Counter(0, { min: -1000 });", "n: Counter = new Counter(5, { min: -1e3, max: Infinity });"),
-        ("n = 0;", "static version = 2; n = 0n; migrate() { this.#convert(); } #convert() { convert(this); }"),
+        ("n = 0;", "n = 0n; static migrations = { 2() { this.#convert(); } }; #convert() { convert(this); }"),
     ] {
         let mut cluster = Cluster::new(&format!("{tree} {}", format_item(old_members)));
         cluster.create_item();
@@ -75,9 +78,9 @@ fn a_stored_enum_member_keeps_its_value() {
 #[test]
 fn a_migration_can_be_removed_once_no_object_needs_it() {
     let (mut cluster, item) = store_item("price = 5;");
-    cluster.deploy(&format_item("static version = 2; price = 0; migrate() { this.price *= 10; }"));
+    cluster.deploy(&format_item("price = 0; static migrations = { 2() { this.price *= 10; } };"));
     let without_migration = format_item("static version = 2; price = 0;");
-    let without_step = format_item("static version = 3; price = 0; fee = 0; migrate() { this.fee = 1; }");
+    let without_step = format_item("price = 0; fee = 0; static migrations = { 3() { this.fee = 1; } };");
     for source in [&without_migration, &without_step] {
         assert!(cluster.plan_deploy(source).is_err_and(|refusal| refusal.contains("is unfinished")));
     }
@@ -89,13 +92,13 @@ fn a_migration_can_be_removed_once_no_object_needs_it() {
 
 #[test]
 fn a_migration_returns_with_a_higher_version_after_it_was_converted_back() {
-    let second = "total = 0; migrate() { this.total += this.bonus; delete this.bonus; }";
+    let format_sum = |version| format_version(version, "total = 0;", "this.total += this.bonus; delete this.bonus;");
     let (mut cluster, item) = store_item("total = 5; bonus = 2;");
-    cluster.deploy(&format_item(&format!("static version = 2; {second}")));
+    cluster.deploy(&format_sum(2));
     cluster.expect_fields(item, r#"{"total": 7}"#);
-    cluster.deploy(&format_item("static version = 3; total = 5; bonus = 2; migrate() { this.total -= this.bonus; }"));
+    cluster.deploy(&format_item("total = 5; bonus = 2; static migrations = { 3() { this.total -= this.bonus; } };"));
     cluster.expect_fields(item, r#"{"total": 5, "bonus": 2}"#);
-    cluster.deploy(&format_item(&format!("static version = 4; {second}")));
+    cluster.deploy(&format_sum(4));
     cluster.expect_fields(item, r#"{"total": 7}"#);
 }
 
@@ -108,33 +111,26 @@ fn format_hierarchy(base_members: &str, item_members: &str) -> String {
 
 #[test]
 fn each_class_of_a_hierarchy_migrates_once_with_its_own_version() {
-    let base = |version| {
+    let format_step = |name: &str, version: u32| {
         format!(
-            "static version = {version}; async migrate(from) {{ await getRef(this).read(); this.steps.push('Base ' + from); }}"
+            "static migrations = {{ async {version}() {{ await getRef(this).read(); this.steps.push('{name} {}'); }} }};",
+            version - 1
         )
     };
-    let item = |version| {
-        format!(
-            "static version = {version}; async migrate(from) {{ await super.migrate?.(from); this.steps.push('Item ' + from); }}"
-        )
-    };
+    let (base, item) = (|version| format_step("Base", version), |version| format_step("Item", version));
     let mut cluster = Cluster::new(&format_hierarchy("", &item(2)));
     let [eager, lazy] = [(); 2].map(|()| cluster.create_item());
     cluster.deploy(&format_hierarchy(&base(2), &item(2)));
     cluster.expect_fields(eager, r#"["Base 1"]"#);
-    cluster.expect_refusal(&format_hierarchy(&base(2), &item(3)), "`super.migrate` in Item does nothing");
-    cluster.accepted_changes.push("Item".into());
     cluster.deploy(&format_hierarchy(&base(2), &item(3)));
     cluster.expect_fields(eager, r#"["Base 1", "Item 2"]"#);
     cluster.expect_fields(lazy, r#"["Base 1", "Item 2"]"#);
 }
 
 #[test]
-fn an_inherited_version_or_migration_runs_once() {
-    let (version, migrate) = ("static version = 2;", "migrate(from) { this.steps.push('from ' + from); }");
-    for (base_members, item_members) in
-        [(version, migrate), (migrate, version), (&format!("{version} {migrate}"), version)]
-    {
+fn a_subclass_with_or_without_a_version_runs_the_function_of_its_base_class_once() {
+    let base_members = "static migrations = { 2() { this.steps.push('from 1'); } };";
+    for item_members in ["", "static version = 2;", "static migrations = { 2() {} };"] {
         let mut cluster = Cluster::new(&format_hierarchy("", ""));
         let item = cluster.create_item();
         cluster.deploy(&format_hierarchy(base_members, item_members));
@@ -145,26 +141,13 @@ fn an_inherited_version_or_migration_runs_once() {
 #[test]
 fn a_new_base_class_with_a_migration_needs_a_migration_of_the_subclass() {
     let (mut cluster, item) = store_item("");
-    let base = "static version = 2; migrate() { throw new Error('the object never had version 1 of Base'); }";
+    let base = "static migrations = { 2() { throw new Error('the object never had version 1 of Base'); } };";
     cluster.expect_refusal(&format_hierarchy(base, ""), "Item has the new base class Base");
-    let source = format_hierarchy(base, "static version = 2; migrate() { this.steps.push('Item'); }");
-    cluster.expect_refusal(&source, "Base.migrate is new, and would not run");
+    let source = format_hierarchy(base, "static migrations = { 2() { this.steps.push('Item'); } };");
+    cluster.expect_refusal(&source, "move it to the next version of Item.migrations");
     cluster.accepted_changes.push("Base".into());
     cluster.deploy(&source);
     cluster.expect_fields(item, r#"["Item"]"#);
-}
-
-#[test]
-fn an_indirect_call_of_super_migrate_repeats_no_step() {
-    for call in ["apply(this, [from])", "call(this, from)", "bind(this)(from)"] {
-        let mut cluster = Cluster::new(&format_hierarchy("", ""));
-        let item = cluster.create_item();
-        cluster.deploy(&format_hierarchy(
-            "static version = 2; migrate(from) { this.steps.push('Base'); }",
-            &format!("migrate(from) {{ super.migrate.{call}; this.steps.push('Item'); }}"),
-        ));
-        cluster.expect_fields(item, r#"["Base", "Item"]"#);
-    }
 }
 
 #[test]
@@ -176,7 +159,7 @@ fn a_migration_that_does_not_convert_its_field_aborts_until_it_is_corrected() {
     ] {
         let format_source = |value| {
             format_item(&format!(
-                "static version = 2; {new_field} async migrate() {{ this.n = {value}; }} touch() {{}}"
+                "{new_field} static migrations = {{ async 2() {{ this.n = {value}; }} }}; touch() {{}}"
             ))
         };
         let (mut cluster, item) = store_item(old_field);

@@ -51,12 +51,11 @@ fn migration_follows_the_same_rules() {
         };
         let mut harness = Harness::new(&format_source(""));
         harness.deploy(&format_source(&format!(
-            "static version = 2;
-             async migrate() {{
+            "static migrations = {{ async 2() {{
                let net = 0;
                const pause = async (n) => {{ for (let index = n; index < 4; index++) await null; }};
                await Promise.all([1, 2, 3].map(async (n) => {{ {step} }}));
-             }}"
+             }} }};"
         )));
         [harness.query("getTotal"), harness.call("getTotal", &[])]
     };
@@ -240,7 +239,7 @@ fn read_of_a_failed_call_conflicts_although_its_object_is_unloaded() {
         harness.call("open", &[]).unwrap();
         for members in [
             "",
-            "static version = 2; migrate() { this.item = structuredClone(this.item); this.map = new PersistentMap(); }",
+            "static migrations = { 2() { this.item = structuredClone(this.item); this.map = new PersistentMap(); } };",
         ] {
             println!("read={read}, members={members}");
             harness.deploy(&format_source(members, read, write));

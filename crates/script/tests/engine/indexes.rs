@@ -204,7 +204,7 @@ fn a_member_outlasts_its_index() {
 
 #[test]
 fn a_deploy_that_takes_an_indexed_field_from_a_member_is_refused_and_leaves_no_entry_without_a_dry_run() {
-    let format_version = |members: &str, steps: &str| format!("static version = 2; {members} migrate() {{ {steps} }}");
+    let format_version = |members: &str, steps: &str| format!("{members} static migrations = {{ 2() {{ {steps} }} }};");
     let removal = "delete (this as any).genre;";
     let exit = format_version("genre = 'jazz';", "delete (this as any).indexMemberships;");
     for (source, expected_keys) in [
@@ -233,12 +233,12 @@ fn a_deploy_that_takes_an_indexed_field_from_a_member_is_refused_and_leaves_no_e
 #[test]
 fn a_destroyed_index_refuses_no_deploy() {
     for (base, members) in [
-        ("Indexed", "migrate() { delete (this as any).genre; }"),
-        ("Persistent", "genre = 'jazz'; migrate() { delete (this as any).indexMemberships; }"),
+        ("Indexed", "static migrations = { 2() { delete (this as any).genre; } };"),
+        ("Persistent", "genre = 'jazz'; static migrations = { 2() { delete (this as any).indexMemberships; } };"),
     ] {
         let mut fixture = Fixture::with_member("genre = 'jazz';");
         fixture.harness.call_on(fixture.index, "destroyIndex", &[]).unwrap();
-        let plan = fixture.plan_deploy(&format_source(base, &format!("static version = 2; {members}")));
+        let plan = fixture.plan_deploy(&format_source(base, members));
         fixture.harness.perform_dry_run(&plan).unwrap();
         fixture.harness.install_application(plan.application);
         fixture.harness.finish_backfill().unwrap();
@@ -257,9 +257,9 @@ fn the_migration_of_an_index_can_change_the_member_whose_update_starts_it() {
     ] {
         let mut fixture = Fixture::with_member("genre = 'jazz';");
         let migration = format!(
-            "static version = 2; async migrate() {{ for (const {{ ref: item }} of (await this.listPage()).items) {{ {step} }} }}"
+            "static migrations = {{ async 2() {{ for (const {{ ref: item }} of (await this.listPage()).items) {{ {step} }} }} }};"
         );
-        let source = format_source("Indexed", "genre = 'jazz'; static version = 2; migrate() { this.genre = 'pop'; }");
+        let source = format_source("Indexed", "genre = 'jazz'; static migrations = { 2() { this.genre = 'pop'; } };");
         let plan = fixture.plan_deploy(&source.replace("destroyIndex()", &format!("{migration} destroyIndex()")));
         fixture.harness.install_application(plan.application);
         fixture.harness.upgrade_object(fixture.item).unwrap();

@@ -23,7 +23,7 @@ fn a_new_field_that_a_constructor_sets_indirectly_needs_a_migration() {
         let (mut cluster, item) = store_item("");
         cluster.expect_refusal(&format_item(members), "Item.limit is new and has no initializer");
         cluster.deploy(&format_item(&format!(
-            "static version = 2; {members} migrate() {{ this.limit = 1; }} getLimit() {{ return this.limit; }}"
+            "{members} static migrations = {{ 2() {{ this.limit = 1; }} }}; getLimit() {{ return this.limit; }}"
         )));
         crate::harness::expect_json(cluster.harness.call_on(item, "getLimit", &[]), "1");
         store_item("").0.deploy(&format_item(&members.replace("limit!", "limit?").replace("declare limit", "limit?")));
@@ -55,7 +55,7 @@ fn an_edit_of_a_computed_bound_needs_a_migration() {
         cluster.accepted_changes = vec!["Limit".into()];
         cluster.deploy(&format_source("getName() { return 'a'; }"));
         cluster.expect_refusal(&format_source("").replace("77", "7"), "assign it a new Counter");
-        let migration = "static version = 2; migrate() { this.n = new Counter(0, { max: 7 }); }";
+        let migration = "static migrations = { 2() { this.n = new Counter(0, { max: 7 }); } };";
         cluster.deploy(&format_source(migration).replace("77", "7"));
     }
 }
@@ -88,7 +88,7 @@ fn a_migration_converts_a_property_to_a_sibling_enum() {
     let mut cluster = Cluster::new(&format_source("Payment", ""));
     let item = cluster.create_item();
     cluster.expect_refusal(&format_source("Status", ""), "changes the meaning of Payment.");
-    let migration = "static version = 2; migrate() { this.order.payment = 1 - this.order.payment; }";
+    let migration = "static migrations = { 2() { this.order.payment = 1 - this.order.payment; } };";
     cluster.accepted_changes = vec!["Payment".into()];
     cluster.deploy(&format_source("Status", migration));
     cluster.expect_fields(item, r#"{"order": {"payment": 1, "refund": 0}}"#);

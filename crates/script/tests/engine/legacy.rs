@@ -128,10 +128,13 @@ fn check_chunk(recordings: &[Recording], check: fn(&Recording, &mut Harness)) {
 fn an_access_has_the_outcome_and_stores_the_bytes_of_the_release() {
     check_recordings(|recording, harness| {
         let test_name = &recording.test_name;
-        // The remedies of these failures name other commands now.
+        // The remedies of these failures name other commands now, and no `migrate`.
         let remove_remedy = |(code, message): (String, String)| match message.split_once(';') {
             Some((cause, _)) if code == "method_not_allowed" => (code, cause.to_owned()),
-            _ => (code, message),
+            _ => (
+                code,
+                message.replace("one `migrate`", "one of them").replace("entry in `migrate`", "entry in a migration"),
+            ),
         };
         let expected = recording.outcome.clone().map_err(remove_remedy);
         assert_eq!(recording.replay_call(harness).map_err(remove_remedy), expected, "{test_name}");
@@ -221,7 +224,7 @@ fn plan_added_members(harness: &Harness, members: &str) -> DeployPlan {
 
 #[test]
 fn a_stale_value_of_format_1_does_not_replace_an_initializer() {
-    let format_migration = |step: &str| format!("notes = ['initial']; static version = 2; migrate() {{ {step} }}");
+    let format_migration = |step: &str| format!("notes = ['initial']; static migrations = {{ 2() {{ {step} }} }};");
     for (step, expected) in [("this.notes = ['assigned'];", "assigned"), ("this.notes = this.notes;", "stale")] {
         for earlier_deploy_count in 0..2 {
             let (mut harness, item) = store_item_with_stale_field();
@@ -253,7 +256,7 @@ fn a_stale_value_of_format_1_does_not_return_in_an_optional_field() {
         harness.perform_dry_run(&plan_added_members(&harness, "tags?: string[];")).unwrap();
         let failure = harness.perform_dry_run(&plan_added_members(&harness, "notes?: string[];")).unwrap_err();
         assert!(failure.message.contains("Item.notes is new, but the object has a stored value"), "{failure:?}");
-        let members = "notes?: string[]; static version = 2; migrate() { delete this.notes; }";
+        let members = "notes?: string[]; static migrations = { 2() { delete this.notes; } };";
         harness.install_application(plan_added_members(&harness, members).application);
         assert_eq!(harness.call_on(item, "read", &[]).unwrap().get("notes"), Some(&Value::Undefined));
     }

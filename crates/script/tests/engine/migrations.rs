@@ -4,10 +4,10 @@ use vatline_model::{ErrorCode, InvocationKind};
 
 use crate::{cluster::*, harness::*};
 
-const TO_CENTS: &str = "migrate(from: number) { if (from < 2) this.price *= 100; }";
+const TO_CENTS: &str = "this.price *= 100;";
 
-fn format_members(version: u32, members: &str) -> String {
-    format!("static version = {version}; {members}")
+fn format_step(version: u32, statements: &str) -> String {
+    format!("static migrations = {{ {version}() {{ {statements} }} }};")
 }
 
 fn format_hierarchy(base_members: &str, item_members: &str) -> String {
@@ -19,24 +19,23 @@ fn format_hierarchy(base_members: &str, item_members: &str) -> String {
 
 #[test]
 fn each_class_of_a_hierarchy_migrates_from_its_own_version_and_the_base_class_first() {
-    let mut cluster = Cluster::new(&format_hierarchy("", &format_members(4, "")));
+    let mut cluster = Cluster::new(&format_hierarchy("", "static version = 4;"));
     let item = cluster.create_item();
-    let derived = format_members(5, "migrate(from: number) { super.migrate(1); this.price += from; }");
-    cluster.deploy(&format_hierarchy(&format_members(2, TO_CENTS), &derived));
+    let derived = format_step(5, "this.price += 4;");
+    cluster.deploy(&format_hierarchy(&format_step(2, TO_CENTS), &derived));
     cluster.expect_fields(item, r#"{"price": 504}"#);
-    cluster.deploy(&format_hierarchy(&format_members(3, "migrate(from: number) { this.price *= from; }"), &derived));
+    cluster.deploy(&format_hierarchy(&format_step(3, "this.price *= 2;"), &derived));
     cluster.expect_fields(item, r#"{"price": 1008}"#);
 }
 
 #[test]
 fn a_class_that_stops_declaring_its_version_keeps_it() {
-    let (version, both) = (&format_members(2, ""), &format_members(2, TO_CENTS));
+    let (version, both) = ("static version = 2;", &format_step(2, TO_CENTS));
     let mut cluster = Cluster::new(&format_hierarchy("", both));
     let item = cluster.create_item();
     cluster.deploy(&format_hierarchy(version, ""));
-    let format_source =
-        |item_version| format_hierarchy(version, &format_members(item_version, "migrate() { this.price++; }"));
-    cluster.expect_refusal(&format_source(2), "Item.migrate is new");
+    let format_source = |item_version| format_hierarchy(version, &format_step(item_version, "this.price++;"));
+    cluster.expect_refusal(&format_source(2), "has a new function for version 2");
     cluster.deploy(&format_source(3));
     cluster.expect_fields(item, r#"{"price": 6}"#);
 }
@@ -49,12 +48,8 @@ fn a_migration_sees_the_stored_field_that_a_member_replaces() {
         (accessors, "this.balance", "const old = this.balance; delete this.balance; this.balance += old;"),
         ("balance() { return this.#cents; }", "this.balance()", "this.#cents = this.balance; delete this.balance;"),
     ] {
-        let format_source = |migration| {
-            format_item(&format_members(
-                2,
-                &format!("#cents = 0; {member} get() {{ return {read}; }} migrate() {{ {migration} }}"),
-            ))
-        };
+        let format_source =
+            |migration| format_version(2, &format!("#cents = 0; {member} get() {{ return {read}; }}"), migration);
         let (mut cluster, item) = store_item("balance = 500;");
         for ambiguous in ["this.#cents = this.balance;", "this.balance = this.balance;"] {
             cluster.deploy_hotfix(&format_source(ambiguous));
@@ -75,7 +70,7 @@ fn an_upgrade_initializes_only_the_fields_that_the_object_never_had() {
     let (mut cluster, item) = store_item("credit?: number = 100; limit?: number; redeem() { delete this.credit; }");
     cluster.harness.call_on(item, "redeem", &[]).unwrap();
     let get = "get() { return ['credit' in this, this.limit ?? null, this.label]; }";
-    for members in ["label = 'new';", "static version = 2; label = ''; rank = 1; migrate() {}"] {
+    for members in ["label = 'new';", "label = ''; rank = 1; static migrations = { 2() {} };"] {
         cluster.deploy(&format_item(&format!("credit?: number = 100; limit?: number = 10; {members} {get}")));
         expect_json(cluster.harness.call_on(item, "get", &[]), r#"[false, null, "new"]"#);
     }
@@ -95,12 +90,12 @@ fn store_cycle(cents: &str, conversion: &str, rate: &str) -> (Cluster, [vatline_
     let account = cluster.harness.call_on(item, "open", &[]).unwrap().as_reference().unwrap();
     cluster.deploy(&format_source(
         &format!(
-            "static version = 2; rates = [100]; total = 0; read() {{ return this.total; }} getRate() {{ {rate} }}
-             async migrate() {{ this.total = this.rates.length * await this.account!.read(); }}"
+            "rates = [100]; total = 0; read() {{ return this.total; }} getRate() {{ {rate} }}
+             static migrations = {{ async 2() {{ this.total = this.rates.length * await this.account!.read(); }} }};"
         ),
         &format!(
-            "static version = 2; static queries = ['read']; {cents}
-             async migrate() {{ {}; delete this.dollars; }}",
+            "static queries = ['read']; {cents}
+             static migrations = {{ async 2() {{ {}; delete this.dollars; }} }};",
             conversion.replace('$', "this.dollars * await this.item.getRate()")
         ),
     ));
@@ -137,8 +132,8 @@ fn a_migration_sees_an_undefined_field_that_a_member_replaces() {
     let other = cluster.create_item();
     let format_source = |deletion| {
         format_item(&format!(
-            "static version = 2; status = ''; isSold() {{}}
-             migrate() {{ this.status = this.isSold ? 'sold' : 'free'; {deletion} }}"
+            "status = ''; isSold() {{}}
+             static migrations = {{ 2() {{ this.status = this.isSold ? 'sold' : 'free'; {deletion} }} }};"
         ))
     };
     cluster.deploy(&format_source(""));

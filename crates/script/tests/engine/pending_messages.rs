@@ -44,7 +44,7 @@ fn a_change_is_refused_until_the_messages_that_it_would_misread_have_arrived() {
         (", note: unknown", "", "changes the parameters"),
     ] {
         let (mut cluster, changed) = (send_message(), SOURCE.replace(old, new));
-        // No `migrate` converts a message, so this confirmation does not cover it.
+        // No migration converts a message, so this confirmation does not cover it.
         cluster.accepted_changes = vec!["Action".into()];
         cluster.expect_refusal(&changed, expected);
         cluster.deploy(&SOURCE.replace("start() { send", "// "));

@@ -461,7 +461,7 @@ fn upgrade_and_failed_tried_call_are_not_races() {
     );
     let mut harness = Harness::new(&source);
     harness.expect_success("link");
-    harness.deploy(&source.replace("touch() {}", "static version = 2; migrate() { this.balance *= 10; }"));
+    harness.deploy(&source.replace("touch() {}", "static migrations = { 2() { this.balance *= 10; } };"));
     harness.expect_success("run0");
 }
 

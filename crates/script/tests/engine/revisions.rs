@@ -93,7 +93,7 @@ fn a_replacement_outlasts_upgrades_and_is_reported_to_a_deploy() {
     let execution = harness.execute(InvocationKind::ReplaceReference { revokes_facets: false }, old_root, "", &[]);
     let root = decode_execution(execution).unwrap().as_reference().unwrap();
     let upgraded = APPLICATION.replace("read() { return 1; }", "static version = 2; added = 1; read() { return 1; }");
-    let reverted = upgraded.replace("2; added = 1;", "3; migrate() { delete this.added; }");
+    let reverted = upgraded.replace("version = 2; added = 1;", "migrations = { 3() { delete this.added; } };");
     for source in [&upgraded, &reverted] {
         harness.deploy(source);
         assert_eq!(decode_execution(harness.execute(InvocationKind::CreateRoot, old_root, "", &[])), Ok(root.into()));

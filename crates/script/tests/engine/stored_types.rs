@@ -52,10 +52,10 @@ fn a_changed_opaque_type_needs_a_migration() {
     };
     let mut cluster = Cluster::new(&format_source("cents: number", ""));
     let item = cluster.create_item();
-    cluster.expect_refusal(&format_source("mills: number", ""), "set `static version = 2` in Item, and convert it");
-    let migration = "static version = 2; migrate() { this.sale = { mills: this.sale.cents * 10 }; }";
+    cluster.expect_refusal(&format_source("mills: number", ""), "add version 2 to Item.migrations, and convert it");
+    let migration = "static migrations = { 2() { this.sale = { mills: this.sale.cents * 10 }; } };";
     cluster.deploy(&format_source("mills: number", migration));
-    cluster.expect_refusal(&format_source("micros: number", migration), "set `static version = 3` in Item");
+    cluster.expect_refusal(&format_source("micros: number", migration), "add version 3 to Item.migrations");
     cluster.expect_fields(item, r#"{"sale": {"mills": 50}}"#);
 }
 
@@ -79,9 +79,9 @@ fn a_value_that_was_stored_without_a_type_is_checked_by_its_upgrade() {
             |members| format!("get() {{ return this.a instanceof PersistentMap ? this.a.get(0) : this.a; }} {members}");
         let (mut cluster, item) = store_item(&format_members(old));
         let expected = cluster.harness.call_on(item, "get", &[]).unwrap();
-        cluster.expect_refusal(&format_item(&format_members(new)), "set `static version = 2` in Item");
+        cluster.expect_refusal(&format_item(&format_members(new)), "add version 2 to Item.migrations");
         cluster.deploy(&format_version(2, &format_members(new), ""));
-        expect_failure(cluster.harness.call_on(item, "get", &[]), ErrorCode::InvalidValue, "`migrate`");
+        expect_failure(cluster.harness.call_on(item, "get", &[]), ErrorCode::InvalidValue, "migration");
         cluster.deploy_revert(&format_version(3, &format_members(old), ""));
         assert_eq!(cluster.harness.call_on(item, "get", &[]), Ok(expected), "{old}");
     }
@@ -90,12 +90,12 @@ fn a_value_that_was_stored_without_a_type_is_checked_by_its_upgrade() {
 #[test]
 fn an_untyped_value_is_readable_if_it_has_the_new_type_or_is_converted() {
     for (old, new, expected) in [
-        ("a: any = 100;", "a = 0;", "100"),
-        ("a: any = '100';", "a = 0; migrate() { this.a = Number(this.a); }", "100"),
-        ("a: any = { usd: 1 };", "a = {} as Record<'usd' | 'eur', number>;", r#"{"usd": 1}"#),
+        ("a: any = 100;", "static version = 2; a = 0;", "100"),
+        ("a: any = '100';", "a = 0; static migrations = { 2() { this.a = Number(this.a); } };", "100"),
+        ("a: any = { usd: 1 };", "static version = 2; a = {} as Record<'usd' | 'eur', number>;", r#"{"usd": 1}"#),
     ] {
         let (mut cluster, item) = store_item(old);
-        cluster.deploy(&format_item(&format!("static version = 2; {new}")));
+        cluster.deploy(&format_item(new));
         cluster.expect_fields(item, &format!(r#"{{"a": {expected}}}"#));
     }
 }

@@ -8,14 +8,14 @@ const FIRST: &str = "export default class Root extends Persistent {
 }";
 
 const SECOND: &str = "export default class Root extends Persistent {
-  static version = 2; static queries = ['read'];
+  static queries = ['read'];
   price = 0; doubled = this.price * 2; history = new PersistentMap<number, number>(); migrations: number[] = []; balance: any;
-  async migrate(fromVersion: number) {
+  static migrations = { async 2() {
     this.history.set(1, this.doubled);
     this.balance = new Counter(this.balance);
     this.balance.add(await this.history.getSize());
-    await getRef(this).record(fromVersion);
-  }
+    await getRef(this).record(1);
+  } };
   record(version: number) { this.migrations.push(version); }
   async read() { return [this.price, this.doubled, await this.history.get(1), await this.balance.get(), this.migrations]; }
   readTwice(other: Ref<Root>) { return Promise.all([other.read(), other.read()]); }
@@ -37,11 +37,15 @@ fn migration_runs_once_after_initializers_also_for_a_query() {
 
 #[test]
 fn new_field_is_initialized_without_a_version_change() {
-    let mut harness = Harness::new(&FIRST.replacen('{', "{ migrate() { throw new Error('version is unchanged'); }", 1));
+    let mut harness = Harness::new(&FIRST.replacen(
+        '{',
+        "{ static migrations = { 2() { throw new Error('version is unchanged'); } };",
+        1,
+    ));
     harness.deploy(
         "export default class Root extends Persistent {
            price = 0; balance = 0; #tags = ['new']; note?: string;
-           migrate() { throw new Error('version is unchanged'); }
+           static migrations = { 2() { throw new Error('version is unchanged'); } };
            read() { return [this.price, this.#tags, this.note === undefined]; }
          }",
     );

@@ -7,8 +7,8 @@ use crate::harness::*;
 #[test]
 fn code_a_wider_type_a_private_optional_field_and_an_edited_initializer_need_nothing() {
     for (old, new) in [
-        ("get() { return 1; }", "get() { return 2; } migrate() {}"),
-        ("static version = 2; a = 1; migrate() { this.a++; }", "static version = 2; a = 1;"),
+        ("get() { return 1; }", "get() { return 2; } static migrations = {};"),
+        ("a = 1; static migrations = { 2() { this.a++; } };", "static version = 2; a = 1;"),
         ("a = 1;", "a: number | string | null = null;"),
         ("a = 1;", "a: unknown = 1;"),
         ("a?: { b: 1; c?: 1 } | { b: 1 };", "a?: { b: 1; c?: 1 } | { b: 1 } | null;"),
@@ -68,7 +68,7 @@ fn any_other_change_of_a_field_needs_a_higher_version_and_a_check() {
         ("a!: number;", "a: number; constructor() { super(); this.a = 1; }"),
     ] {
         let active = Deploy::new(&format_item(old));
-        active.expect_refusal(&format_version(1, new), &["Item"], "set `static version = 2` in Item");
+        active.expect_refusal(&format_version(1, new), &["Item"], "add version 2 to Item.migrations");
         let conversion = active.deploy_source(&format_version(2, new), &[]).get_conversion();
         assert_eq!(conversion.checked_fields, [("a".into(), FieldCheck::Exact)].into(), "{new}");
         assert_eq!(conversion.steps, [("Item".into(), 1)]);

@@ -17,8 +17,14 @@ pub fn format_item(members: &str) -> String {
     format!("class Item extends Persistent {{ {members} }}")
 }
 
+/// Returns a member with an empty function for each of `versions`, except the first version.
+pub fn format_migrations(versions: &[u32]) -> String {
+    let functions = versions.iter().filter(|&&version| version > 1).map(|version| format!("{version}() {{}},"));
+    format!("static migrations = {{ {} }};", String::from_iter(functions))
+}
+
 pub fn format_version(version: u32, members: &str) -> String {
-    format_item(&format!("static version = {version}; migrate() {{}} {members}"))
+    format_item(&format!("{} {members}", format_migrations(&[version])))
 }
 
 pub fn load_application(bundle: bytes::Bytes) -> Application {

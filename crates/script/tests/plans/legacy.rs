@@ -14,7 +14,14 @@ const UNRECORDED_NAMES: [&[&str]; 3] =
 
 fn read_source() -> String {
     let lines = include_str!("releases/app.ts").lines().filter(|line| !line.ends_with("// first"));
-    add_query_list(&Vec::from_iter(lines).join("\n"))
+    add_query_list(&rewrite_migration(&Vec::from_iter(lines).join("\n")))
+}
+
+fn rewrite_migration(source: &str) -> String {
+    source.replace("static version = 2;", "").replace(
+        "migrate(fromVersion: number) { if (fromVersion < 2) this.mills = this.cents * 10; }",
+        "static migrations = { 2() { this.mills = this.cents * 10; } };",
+    )
 }
 
 fn load_release(bundle: &'static [u8]) -> Deploy {
@@ -113,7 +120,7 @@ fn a_hotfix_keeps_what_the_unconverted_objects_need() {
 
             let without_initializer = source.replace("seats = new Array(3).fill(Seat.Free)", "seats: any");
             active.expect_refusal(&without_initializer, &hotfix_options, "Item.seats loses its initializer");
-            hotfix.expect_refusal(&source.replace("version = 2", "version = 3"), &revert_options, "with `--hotfix`");
+            hotfix.expect_refusal(&source.replace("{ 2() {", "{ 3() {"), &revert_options, "with `--hotfix`");
         }
     }
 }
@@ -123,7 +130,7 @@ fn a_field_that_an_earlier_release_removed_returns_only_with_a_confirmation() {
     for (bundle, names) in RELEASES.into_iter().zip(UNRECORDED_NAMES).skip(1) {
         let stable = resume_backfill(&load_release(bundle)).finish_backfill();
         let active = stable.deploy_source(&read_source(), names).finish_backfill();
-        let source = include_str!("releases/app.ts");
+        let source = &rewrite_migration(include_str!("releases/app.ts"));
         active.expect_refusal(source, &[], "a stale value of Item.note");
         active.deploy_source(source, &["Item.note"]);
     }

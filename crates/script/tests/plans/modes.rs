@@ -73,8 +73,9 @@ fn a_revert_needs_the_fields_of_the_source_and_the_next_version() {
 fn a_revert_undoes_exactly_the_steps_of_a_hierarchy() {
     let format_source = |base_version: u32, version: u32, base_field: &str, field: &str| {
         format!(
-            "class Base extends Persistent {{ static version = {base_version}; migrate() {{}} {base_field} }}
-             class Item extends Base {{ static version = {version}; migrate() {{}} {field} }}"
+            "class Base extends Persistent {{ {} {base_field} }} class Item extends Base {{ {} {field} }}",
+            format_migrations(&Vec::from_iter(2..=base_version)),
+            format_migrations(&Vec::from_iter(2..=version))
         )
     };
     let first = Deploy::new(&format_source(1, 1, "", ""));

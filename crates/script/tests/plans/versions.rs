@@ -2,10 +2,9 @@
 
 use crate::harness::*;
 
-const MIGRATE: &str = "migrate() {}";
 const VERSION_2: &str = "static version = 2;";
-const STEP_2: &str = "static version = 2; migrate() {}";
-const STEP_3: &str = "static version = 3; migrate() {}";
+const STEP_2: &str = "static migrations = { 2() {} };";
+const STEP_3: &str = "static migrations = { 3() {} };";
 
 pub fn format_hierarchy(base_members: &str, item_members: &str) -> String {
     format!("class Base extends Persistent {{ {base_members} }} class Item extends Base {{ {item_members} }}")
@@ -19,7 +18,8 @@ pub fn format_steps(deploy: &Deploy) -> String {
 #[test]
 fn a_skipped_version_needs_a_confirmation() {
     let active = Deploy::new(&format_version(2, ""));
-    active.expect_refusal(&format_version(4, ""), &["Root"], "`--accept-change Item` that `migrate` has their steps");
+    active.expect_refusal(&format_version(4, ""), &["Root"], "Item.migrations lacks version 3");
+    assert_eq!(format_steps(&active.deploy_source(&format_item(&format_migrations(&[3, 4])), &[])), "Item(2)");
     assert_eq!(format_steps(&active.deploy_source(&format_version(4, ""), &["Item"])), "Item(2)");
 }
 
@@ -38,15 +38,14 @@ fn a_lower_version_is_always_refused() {
 #[test]
 fn each_class_whose_version_rises_migrates_once() {
     for (old, new, expected) in [
-        (format_hierarchy("", STEP_2), format_hierarchy(STEP_2, STEP_3), "Base(1) Item(2)"),
+        (format_hierarchy("", STEP_2), format_hierarchy(STEP_2, &format_migrations(&[2, 3])), "Base(1) Item(2)"),
         (format_hierarchy(STEP_2, ""), format_hierarchy(STEP_3, ""), "Base(2)"),
         (format_hierarchy(STEP_2, ""), format_hierarchy(STEP_2, STEP_2), "Item(1)"),
-        (format_hierarchy("", ""), format_hierarchy(VERSION_2, MIGRATE), "Item(1)"),
-        (format_hierarchy("", ""), format_hierarchy(MIGRATE, VERSION_2), "Item(1)"),
+        (format_hierarchy("", ""), format_hierarchy(STEP_2, VERSION_2), "Base(1)"),
+        (format_hierarchy(STEP_2, ""), format_hierarchy(STEP_2, "static version = 3;"), ""),
         // Item continues the version that it inherited.
         (format_hierarchy(STEP_2, ""), format_item(STEP_2), ""),
         (format_hierarchy(STEP_2, ""), format_item(STEP_3), "Item(2)"),
-        (format_hierarchy(STEP_2, ""), format_hierarchy(VERSION_2, MIGRATE), ""),
     ] {
         assert_eq!(format_steps(&Deploy::new(&old).deploy_source(&new, &[])), expected, "{old}\n{new}");
     }
@@ -66,8 +65,6 @@ fn a_migration_that_may_have_moved_needs_a_confirmation() {
         ((VERSION_2, ""), (VERSION_2, STEP_3), "Item"),
         ((STEP_2, VERSION_2), (VERSION_2, STEP_3), "Item"),
         (("", STEP_2), (STEP_2, ""), "Base"),
-        ((MIGRATE, VERSION_2), (STEP_2, VERSION_2), "Base"),
-        ((MIGRATE, STEP_2), (STEP_2, STEP_2), "Base"),
     ] {
         let (active, source) = (Deploy::new(&format_hierarchy(old.0, old.1)), format_hierarchy(new.0, new.1));
         active.expect_refusal(&source, &[], "may repeat steps");
@@ -76,19 +73,12 @@ fn a_migration_that_may_have_moved_needs_a_confirmation() {
 }
 
 #[test]
-fn an_inherited_migration_that_would_not_run_needs_a_confirmation() {
-    let (active, source) =
-        (Deploy::new(&format_hierarchy(STEP_2, "")), format_hierarchy(STEP_2, "static version = 3;"));
-    active.expect_refusal(&source, &[], "Base.migrate would not run");
-    assert_eq!(format_steps(&active.deploy_source(&source, &["Item"])), "");
-}
-
-#[test]
 fn a_new_migration_without_a_higher_version_needs_a_confirmation() {
     let active = Deploy::new(&format_item(VERSION_2));
-    let source = format_item("static version = 2; migrate() { console.log(); }");
-    active.expect_refusal(&source, &[], "Item.migrate is new");
+    let source = format_item(STEP_2);
+    active.expect_refusal(&source, &[], "Item.migrations has a new function");
     assert!(!active.deploy_source(&source, &["Item"]).has_backfill());
     let backfilling = Deploy::new(&format_item("")).deploy_source(&format_item(VERSION_2), &[]);
-    assert_eq!(format_steps(&backfilling.deploy_source(&format_item(STEP_2), &["--hotfix"])), "Item(1)");
+    backfilling.expect_refusal(&source, &["--hotfix"], "give it version 3 after the backfill");
+    assert_eq!(format_steps(&backfilling.deploy_source(&source, &["--hotfix", "Item"])), "Item(1)");
 }

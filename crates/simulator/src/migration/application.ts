@@ -1,6 +1,6 @@
-import { Counter, create, Persistent, PersistentMap, type Ref, send } from "vatline";
+import { Counter, create, Persistent, PersistentMap, type Ref, send, type Migrations } from "vatline";
 
-// The simulator replaces each name that begins with `$`. Each deploy keeps the text of `migrate`.
+// The simulator replaces each name that begins with `$`.
 const VERSION = $VERSION;
 const REVISION = $REVISION;
 const FAILING_ID = $FAILING_ID;
@@ -26,7 +26,6 @@ export class Ledger extends Persistent {
 }
 
 export class Item extends Persistent {
-  static version = $VERSION;
   steps: { fromVersion: number; toVersion: number; revision: number; timeMs: number }[] = [];
   callCount = new Counter();
   lastSerial = 0;
@@ -40,22 +39,24 @@ export class Item extends Persistent {
     super();
   }
 
-  protected async migrate(fromVersion: number) {
-    this.steps.push({ fromVersion, toVersion: VERSION, revision: REVISION, timeMs: Date.now() });
-    const kind = this.id % 16;
-    if (kind === 1) await this.ledger.countEffect(this.id);
-    if (kind === 2) {
-      const serial = await this.ledger.countContendedEffect(this.id);
-      if (serial <= this.lastSerial) throw new Error(`serial=${serial} comes from a stale row`);
-      this.lastSerial = serial;
-    }
-    if (kind === 3) send(this.ledger).countEffect(this.id);
-    // This upgrades an item of another vat too.
-    if (kind === 4 && this.peer) await this.peer.describe();
-    // Only the background lane allows this size.
-    if (this.id % 128 === 5) new Uint8Array(1 << 20);
-    if (this.id === FAILING_ID) throw new Error(`cannot convert id=${this.id}`);
-  }
+  static $MIGRATIONS: Migrations<Item> = {
+    async $VERSION() {
+      this.steps.push({ fromVersion: VERSION - 1, toVersion: VERSION, revision: REVISION, timeMs: Date.now() });
+      const kind = this.id % 16;
+      if (kind === 1) await this.ledger.countEffect(this.id);
+      if (kind === 2) {
+        const serial = await this.ledger.countContendedEffect(this.id);
+        if (serial <= this.lastSerial) throw new Error(`serial=${serial} comes from a stale row`);
+        this.lastSerial = serial;
+      }
+      if (kind === 3) send(this.ledger).countEffect(this.id);
+      // This upgrades an item of another vat too.
+      if (kind === 4 && this.peer) await this.peer.describe();
+      // Only the background lane allows this size.
+      if (this.id % 128 === 5) new Uint8Array(1 << 20);
+      if (this.id === FAILING_ID) throw new Error(`cannot convert id=${this.id}`);
+    },
+  };
 
   countCall() {
     this.callCount.add(1);

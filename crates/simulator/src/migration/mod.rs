@@ -54,6 +54,7 @@ impl Code {
 
     fn format_source(&self) -> String {
         include_str!("application.ts")
+            .replace("$MIGRATIONS", if self.version == 1 { "unusedMigrations" } else { "migrations" })
             .replace("$VERSION", &self.version.to_string())
             .replace("$REVISION", &self.revision.to_string())
             .replace("$FAILING_ID", &self.failing_id.map_or(-1, |id| id as i64).to_string())

@@ -47,8 +47,7 @@ struct Measurement {
 /// Offers `call_rate` calls a second for `seconds`, during a backfill of `document_count` objects, each of which sends `message_count` messages.
 fn measure_backfill(document_count: u32, message_count: u32, call_rate: u32, seconds: u32) -> Result<Measurement> {
     let migration = format!(
-        "static version = 2;
-        protected migrate() {{ for (let index = 0; index < {message_count}; index++) send(this.search).addTerm(index ? 0 : 1); }}"
+        "static migrations = {{ 2() {{ for (let index = 0; index < {message_count}; index++) send(this.search).addTerm(index ? 0 : 1); }} }};"
     );
     measure_migration(SOURCE, &migration, document_count, call_rate, seconds)
 }
@@ -115,7 +114,7 @@ fn known_issue_messages_that_a_backfill_sends_from_another_node_refuse_calls() -
             "  addTerm(search:",
             "  addTerms(search: Ref<Search>) { for (let index = 0; index < 2000; index++) send(search).addTerm(0); } addTerm(search:",
         );
-    let migration = "static version = 2; protected async migrate() { await this.root.addTerms(this.search); }";
+    let migration = "static migrations = { async 2() { await this.root.addTerms(this.search); } };";
     let measurement = measure_migration(&source, migration, 18, 20, 6)?;
     assert!(measurement.refused_call_count > 5, "{measurement:?} has few refusals, so this is no known issue");
     Ok(())

@@ -440,7 +440,7 @@ fn refuse_catalog_deploy(listing_count: u32, members: &str) -> anyhow::Result<St
         let arguments = [start, listing_count].map(|number| f64::from(number).into());
         run_request(&mut cluster, Request::call(root, "addListings", arguments))?;
     }
-    let source = format_source(&format!("static version = 2; {members}"));
+    let source = format_source(members);
     let refusal = cluster.deploy_sources(&[("app.ts", &source)]).unwrap_err().to_string();
     run_request(&mut cluster, Request::call(root, "getName", []))?;
     Ok(refusal)
@@ -449,9 +449,9 @@ fn refuse_catalog_deploy(listing_count: u32, members: &str) -> anyhow::Result<St
 #[test]
 fn dry_run_refuses_a_migration_that_is_too_large_to_commit() -> anyhow::Result<()> {
     let members = r#"listings = new PersistentMap<number, { price: number | string; currency: string }>();
-        protected async migrate() {
+        static migrations = { async 2() {
           for (const [id, listing] of await this.listings.scan()) this.listings.set(id, { ...listing, currency: "USD" });
-        }"#;
+        } };"#;
     let refusal = refuse_catalog_deploy(130_000, members)?;
     assert!(refusal.contains("dry run") && refusal.contains("max_commit_cost"), "{refusal}");
     Ok(())
@@ -459,7 +459,10 @@ fn dry_run_refuses_a_migration_that_is_too_large_to_commit() -> anyhow::Result<(
 
 #[test]
 fn dry_run_checks_every_page_of_a_retyped_collection() -> anyhow::Result<()> {
-    let refusal = refuse_catalog_deploy(30_000, "listings = new PersistentMap<number, { price: number }>();")?;
+    let refusal = refuse_catalog_deploy(
+        30_000,
+        "static version = 2; listings = new PersistentMap<number, { price: number }>();",
+    )?;
     assert!(refusal.contains("dry run") && refusal.contains("28000"), "{refusal}");
     Ok(())
 }

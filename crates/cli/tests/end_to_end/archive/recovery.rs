@@ -247,8 +247,7 @@ fn one_node_that_cannot_upload_does_not_stop_the_restorable_point() {
 fn a_cluster_that_is_recovered_before_a_migration_creates_objects_of_its_class() {
     let source = Source::start(1);
     let changed_path = source.cluster.path.join("bank.ts");
-    let members =
-        "static version = 2;\n  protected migrate(fromVersion: number) { this.notes = []; }\n  isFrozen = false;";
+    let members = "\n  static migrations = { 2() { this.notes = []; } };\n  isFrozen = false;";
     fs::write(&changed_path, fs::read_to_string(BANK_PATH).unwrap().replacen("isFrozen = false;", members, 1)).unwrap();
     source.cluster.run(&["deploy", changed_path.to_str().unwrap()]);
     wait_until(|| source.cluster.run_json(&["status"])["migration_state"] == "stable");

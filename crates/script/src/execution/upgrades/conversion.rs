@@ -1,13 +1,13 @@
 //! Converts one object from the source generation of its class to the target:
 //!
 //! 1. The initializers of the new fields run in constructor order, including overridden ones.
-//! 2. `migrate` runs for each class whose version has risen, the base class first.
-//! 3. No field that an initializer has read may have changed since. A new one may, if `migrate` has assigned its readers.
-//! 4. No removed field may have a value, and no new field or property may keep an undeclared stored value. `migrate` must
+//! 2. The migrations run for each class whose version has risen, the base class first.
+//! 3. No field that an initializer has read may have changed since. A new one may, if the migration has assigned its readers.
+//! 4. No removed field may have a value, and no new field or property may keep an undeclared stored value. The migration must
 //!    have used each field that returns after a removal.
 //! 5. Each new or changed field must match its declaration.
 //!
-//! The checks read declarations and values, and never the code of `migrate`.
+//! The checks read declarations and values, and never the code of a migration.
 
 use std::{
     cell::{Cell, RefCell},
@@ -26,7 +26,7 @@ use crate::{
     quickjs::{JsResult, Thrown, Value},
 };
 
-const INITIALIZER_REMEDY: &str = "remove the initializer, and assign the field in the constructor and in `migrate`";
+const INITIALIZER_REMEDY: &str = "remove the initializer, and assign the field in the constructor and in the migration";
 
 #[derive(Default)]
 pub struct ConversionState {
@@ -36,7 +36,7 @@ pub struct ConversionState {
     inputs: RefCell<BTreeMap<Key, InitializerInput>>,
     /// The [`Instance::count_replacements`] of each field after its last initializer, by its index.
     replacement_counts: RefCell<BTreeMap<usize, u32>>,
-    /// The [`vatline_bundle::NameHistory::returning_fields`] that `migrate` has not used. It is filled after the initializers.
+    /// The [`vatline_bundle::NameHistory::returning_fields`] that the migration has not used. It is filled after the initializers.
     unused_returning_fields: RefCell<Vec<String>>,
 }
 
@@ -148,7 +148,7 @@ impl<'r, 'a> Converter<'r, 'a> {
         let Some(name) = self.state.unused_returning_fields.take().pop() else { return Ok(()) };
         let field = self.describe_field(&name);
         Err(self.fail(format!(
-            "the deploy declares {field} or a property of it again, which an earlier deploy removed, and `migrate` does not \
+            "the deploy declares {field} or a property of it again, which an earlier deploy removed, and the migration does not \
              restore its value; \
              assign it there, or confirm with `{}` that its initial value is right for every object",
             vatline_bundle::format_acceptance(&field)
@@ -168,7 +168,7 @@ impl<'r, 'a> Converter<'r, 'a> {
                 && self.encode_field(&column)? != input.cell
             {
                 return Err(self.fail(format!(
-                    "the initializer of {} read {} before `migrate` changed it; {INITIALIZER_REMEDY}",
+                    "the initializer of {} read {} before the migration changed it; {INITIALIZER_REMEDY}",
                     self.runner.describe_field(self.instance, &self.class.fields[reader_index]),
                     self.describe_field(&String::from_utf8_lossy(&column))
                 )));
@@ -184,7 +184,7 @@ impl<'r, 'a> Converter<'r, 'a> {
                 if layout::is_private_column(name.as_bytes()) { format!("[{name:?}]") } else { format!(".{name}") };
             return Err(self.fail(format!(
                 "the deploy removes {}, which still has a value after the migration; add `delete (this as any){member}` to \
-                 `migrate`, after copying the value if the field was renamed",
+                 it, after copying the value if the field was renamed",
                 self.describe_field(name)
             )));
         }
@@ -192,7 +192,7 @@ impl<'r, 'a> Converter<'r, 'a> {
         self.runner.define_field(self.instance, key.as_atom(), None)
     }
 
-    /// Fails if the field `name` is new, and has a stored value that `migrate` has not replaced.
+    /// Fails if the field `name` is new, and has a stored value that the migration has not replaced.
     fn verify_no_stale_value(&self, name: &str) -> JsResult<()> {
         if self.is_source_field(name)
             || self.instance.has_replaced_field(name.as_bytes())
@@ -202,7 +202,7 @@ impl<'r, 'a> Converter<'r, 'a> {
         }
         Err(self.fail(format!(
             "{} is new, but the object has a stored value of a removed or undeclared field with that name; use another \
-             name, or raise {}.version and assign the field in `migrate`: assigning it to itself keeps the value",
+             name, or assign the field in the next version of {}.migrations: assigning it to itself keeps the value",
             self.describe_field(name),
             self.class.name
         )))
@@ -212,7 +212,7 @@ impl<'r, 'a> Converter<'r, 'a> {
         self.conversion.fields.iter().any(|stored| stored.name == name)
     }
 
-    /// Fails if only a constructor sets the new `field`, and `migrate` has not. Its guard may accept every value.
+    /// Fails if only a constructor sets the new `field`, and the migration has not. Its guard may accept every value.
     fn verify_assignment(&self, field: &FieldShape) -> JsResult<()> {
         let is_stored = self.conversion.is_approximate || self.is_source_field(&field.name);
         if field.origin != FieldOrigin::Constructor
@@ -223,7 +223,8 @@ impl<'r, 'a> Converter<'r, 'a> {
             return Ok(());
         }
         let field = self.describe_field(&field.name);
-        Err(self.fail(format!("{field} is new, and no constructor runs for a stored object; assign it in `migrate`")))
+        Err(self
+            .fail(format!("{field} is new, and no constructor runs for a stored object; assign it in the migration")))
     }
 
     /// Returns `None` if the field in `column` is absent or `undefined`.

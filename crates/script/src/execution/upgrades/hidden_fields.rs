@@ -27,7 +27,7 @@ impl Runner<'_> {
         }
         let message = format!(
             "{} is a method or an accessor, but the object has a stored value of a removed or undeclared field with that \
-             name; use another name, or raise {}.version and delete the field in `migrate`",
+             name; use another name, or delete the field in the next version of {}.migrations",
             self.describe_field(instance, name),
             class.name
         );

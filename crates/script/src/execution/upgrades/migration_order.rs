@@ -187,7 +187,7 @@ impl Runner<'_> {
     pub(super) fn reverse_order(&self, inner: Reference, cause: &str, remedy: &str) -> Thrown {
         self.upgrades.early_observer.set(Some(inner));
         let message = format!(
-            "the migration of {} {cause}, and the reverse order fails too; in one `migrate`, {remedy}, or make the call \
+            "the migration of {} {cause}, and the reverse order fails too; in one of them, {remedy}, or make the call \
              with `send`",
             self.describe_reference(&inner)
         );

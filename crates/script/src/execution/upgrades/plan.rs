@@ -162,8 +162,8 @@ impl ClassUpgrades {
                 return Ok(step.into_iter().collect());
             }
             _ => format!(
-                "release 0.1.0 recorded no version of a base class, so put all steps into {class_name}.migrate, and remove \
-                 the `migrate` of its base classes"
+                "release 0.1.0 recorded no version of a base class, so put all steps into {class_name}.migrations, and remove \
+                 the migrations of its base classes"
             ),
         };
         Err(format!(

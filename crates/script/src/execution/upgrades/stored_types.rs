@@ -14,7 +14,7 @@ use crate::{
     quickjs::{JsResult, Kind, Value},
 };
 
-const READ_REMEDY: &str = "convert every entry in `migrate`, or declare a union of the old and the new type";
+const READ_REMEDY: &str = "convert every entry in a migration, or declare a union of the old and the new type";
 const WRITE_REMEDY: &str =
     "a deploy has changed that type, so store only complete entries with the declared properties";
 
@@ -46,7 +46,7 @@ impl<'r, 'a> TypeChecker<'r, 'a> {
             if let Some(mismatch) = self.find_field_mismatch(field, &name, check)? {
                 let message = format!(
                     "{name} does not have the type that it declares after the upgrade ({name}{mismatch}); convert it in the \
-                     `migrate` of a higher version, or declare a type that includes the value"
+                     migration of a higher version, or declare a type that includes the value"
                 );
                 return Err(self.runner.fail(ErrorCode::InvalidValue, message));
             }

@@ -42,7 +42,7 @@ impl<'r, 'a> UndeclaredValueFinder<'r, 'a> {
         self.refuse_new_property(name, Content::is_plain, &value)
     }
 
-    /// Fails if the entry `key` of the collection in the field `name` has a new property, unless `migrate` has written it.
+    /// Fails if the entry `key` of the collection in the field `name` has a new property, unless the migration has written it.
     pub fn verify_entry(&self, name: &str, key: &Key, value: &Value) -> JsResult<()> {
         if self.runner.upgrades.written_entries.borrow().contains(key) {
             return Ok(());
@@ -55,7 +55,7 @@ impl<'r, 'a> UndeclaredValueFinder<'r, 'a> {
         let field = self.describe_field(name);
         let message = format!(
             "{field} gains a property, but the object has an undeclared stored value with that name ({field}{mismatch}); use \
-             another name, delete it in the `migrate` of a higher version, or confirm with `{}` that such values are valid",
+             another name, delete it in the migration of a higher version, or confirm with `{}` that such values are valid",
             format_acceptance(&field)
         );
         Err(self.runner.fail(ErrorCode::InvalidValue, message))
@@ -138,7 +138,7 @@ impl<'r, 'a> UndeclaredValueFinder<'r, 'a> {
         let field = self.describe_field(&field.name);
         let message = format!(
             "the object has a stored value that the code does not describe ({problem}), and an earlier release recorded too \
-             little of {field} to show whether the deploy renames it; delete it in the `migrate` of a higher version, or \
+             little of {field} to show whether the deploy renames it; delete it in the migration of a higher version, or \
              confirm with `{}` that no code needs that value under another name",
             format_acceptance(&field)
         );

@@ -21,8 +21,8 @@ fn the_first_deploy_over_format_1_needs_a_confirmation_for_an_undeclared_propert
         harness.perform_dry_run(&plan_first_deploy(&harness, EARLIER_SOURCE).unwrap()).unwrap();
         let failure = harness.perform_dry_run(&plan_first_deploy(&harness, &source).unwrap()).unwrap_err();
         assert!(failure.message.contains(&format!("`--accept-change {path}`")), "{failure:?}");
-        assert!(failure.message.contains("delete it in the `migrate` of a higher version"), "{failure:?}");
-        let migration = "static version = 2; migrate() { delete this.state.note; delete this.rebate; } read() {";
+        assert!(failure.message.contains("delete it in the migration of a higher version"), "{failure:?}");
+        let migration = "static migrations = { 2() { delete this.state.note; delete this.rebate; } }; read() {";
         harness.perform_dry_run(&plan_first_deploy(&harness, &source.replace("read() {", migration)).unwrap()).unwrap();
 
         let candidate = compile_earlier_source(&source);

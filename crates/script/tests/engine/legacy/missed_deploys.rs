@@ -23,6 +23,14 @@ fn compile_deploy(name: &str, edits: &[(&str, &str)]) -> Application {
     let has_line =
         |line: &&str| line.split_once(" // ").is_none_or(|(_, names)| names.split(' ').any(|other| other == name));
     let source = Vec::from_iter(SOURCE.lines().filter(has_line)).join("\n");
+    // The releases had a `migrate`.
+    let migrate = "migrate(fromVersion: number) { if (fromVersion < 2) this.balance += 10 * this.fee; }";
+    let source = match source.contains(migrate) {
+        true => source
+            .replace("static version = 2;", "")
+            .replace(migrate, "static migrations = { 2() { this.balance += 10 * this.fee; } };"),
+        false => source,
+    };
     let source = edits.iter().fold(source, |source, (old, new)| source.replace(old, new));
     super::compile_earlier_source(&source)
 }
@@ -88,8 +96,8 @@ fn an_initializer_that_may_have_changed_needs_a_confirmation() {
 
 #[test]
 fn the_objects_of_a_rolled_back_class_get_its_step_or_a_confirmation() {
-    let step = "migrate(fromVersion: number) { if (fromVersion < 2) this.balance += 10; } redeem()";
-    for (hotfix, balance) in [(None, 100), (Some(compile_deploy("rollback", &[("redeem()", step)])), 110)] {
+    let step = "static migrations = { 2() { this.balance += 10; } };";
+    for (hotfix, balance) in [(None, 100), (Some(compile_deploy("rollback", &[("static version = 2;", step)])), 110)] {
         let (mut harness, [used, idle]) = store_accounts(&THIRD_RELEASE);
         let created = harness.call_for_reference("make", &[]);
         let candidate = hotfix.or(harness.application.clone()).unwrap();
@@ -106,7 +114,7 @@ fn a_conversion_gives_each_object_of_format_1_its_own_version() {
     let (mut harness, [used, idle]) = store_accounts(&FIRST_RELEASE[..2]);
     let (earlier_rows, active) = (harness.store.rows.clone(), harness.application.clone().unwrap());
     deploy_with_backfill(&mut harness, &active, &[]);
-    let edits = [("version = 2", "version = 3"), ("this.fee; }", "this.fee; this.fee = this.fee; }")];
+    let edits = [("this.fee; }", "this.fee; }, 3() { this.fee = this.fee; }")];
     deploy_with_backfill(&mut harness, &compile_deploy("2", &edits), &[]);
     harness.store.rows = earlier_rows;
 

@@ -39,16 +39,15 @@ enum Action {
     RenumberEnum,
     RenameEntryWithStep,
     RenameEntryWithoutStep,
-    ExtendFinishedStep,
-    AddUnconditionalStep,
-    RaiseFinishedCondition,
+    AddLateStep,
 }
 
 #[derive(Clone, Default)]
 struct Class {
     /// `None` if it declares none.
     version: Option<u32>,
-    steps: Vec<String>,
+    /// The statements of each version.
+    steps: BTreeMap<u32, String>,
 }
 
 #[derive(Clone, Default)]
@@ -74,16 +73,20 @@ type Values = BTreeMap<String, i64>;
 impl Class {
     fn add_step(&mut self, version: u32, statements: &str) {
         self.version = Some(version);
-        self.steps.push(format!("if (from < {version}) {{ {statements} }}"));
+        self.steps.insert(version, statements.into());
+    }
+
+    fn has_statement(&self, text: &str) -> bool {
+        self.steps.values().any(|statements| statements.contains(text))
     }
 
     fn format_members(&self) -> String {
-        let version = self.version.map_or(String::new(), |version| format!("static version = {version};"));
+        let Some(version) = self.version else { return String::new() };
         if self.steps.is_empty() {
-            version
-        } else {
-            format!("{version} migrate(from: number) {{ {} }}", self.steps.concat())
+            return format!("static version = {version};");
         }
+        let functions = self.steps.iter().map(|(version, statements)| format!("{version}() {{ {statements} }},"));
+        format!("static migrations = {{ {} }};", String::from_iter(functions))
     }
 }
 
@@ -193,7 +196,7 @@ impl History {
                 let (old, new) = (&previous.serial_name, format!("serial{}", self.sources.len()));
                 if action == Action::RenameWithStep {
                     // Renames depend on each other, so they stay in one class.
-                    let index = usize::from(!program.classes[0].steps.concat().contains("serial"));
+                    let index = usize::from(!program.classes[0].has_statement("serial"));
                     let statements = format!("this.{new} = this.{old}; delete this.{old};");
                     program.classes[index].add_step(get_next_version(&previous, index), &statements);
                 }
@@ -202,34 +205,23 @@ impl History {
             Action::RenameEntryWithStep | Action::RenameEntryWithoutStep => {
                 let (old, new) = (previous.entry_suffix, self.sources.len());
                 if action == Action::RenameEntryWithStep {
-                    let index = usize::from(!program.classes[0].steps.concat().contains("copy"));
+                    let index = usize::from(!program.classes[0].has_statement("copy"));
                     let statements =
                         format!("this.log = {{ entries: [{{ copy{new}: this.log.entries[0].copy{old} }}] }};");
                     program.classes[index].add_step(get_next_version(&previous, index), &statements);
                 }
                 program.entry_suffix = new;
             }
-            Action::ExtendFinishedStep => {
-                let class = &mut program.classes[class_index];
-                let Some(step) = class.steps.last_mut().filter(|step| step.ends_with('}')) else { return false };
-                step.insert_str(step.len() - 1, "this.price *= 5;");
-                (class.version, factor) = (Some(version), 5);
-            }
-            Action::RaiseFinishedCondition => {
-                let class = &mut program.classes[class_index];
-                let Some(step) = class.steps.last_mut().filter(|step| step.ends_with('}')) else { return false };
-                let statements = &step[step.find('{').unwrap() + 1..step.len() - 1];
-                *step = format!("if (from < {version}) {{ {statements} this.price *= 11; }}");
-                (class.version, factor) = (Some(version), 11);
-            }
-            Action::AddUnconditionalStep => {
-                let class = &mut program.classes[class_index];
-                class.steps.push(format!("this.price *= 7; this.paid += 0 * {};", self.sources.len()));
-                (class.version, factor) = (Some(version), 7);
+            Action::AddLateStep if version > 2 && program.classes[class_index].steps.is_empty() => {
+                program.classes[class_index].add_step(version - 1, "this.price *= 5;");
+                factor = 5;
             }
             Action::ExchangeParameters => program.are_parameters_exchanged ^= true,
             Action::RenameHandler => program.handler_suffix += 1,
             Action::RenumberEnum => program.first_enum_value += 1,
+            Action::RaiseVersion if !program.classes[class_index].steps.is_empty() => {
+                program.classes[class_index].add_step(version, "")
+            }
             Action::RaiseVersion => program.classes[class_index].version = Some(version),
             Action::DropSteps if !program.classes[class_index].steps.is_empty() => {
                 program.classes[class_index].steps.clear()
@@ -247,10 +239,6 @@ impl History {
                 program.classes[class_index].add_step(version, &statement);
             }
             _ => return false,
-        }
-        // A higher version without a new statement asks for the same ones again.
-        if action == Action::RaiseVersion && program.classes.iter().any(|class| class.steps.concat().contains("*= 7")) {
-            return false;
         }
         program.fields.extend(new_field.iter().map(|(name, _)| name.clone()));
         self.deploy_program(program, new_field, factor)
@@ -286,13 +274,8 @@ fn accepted_deploys_keep_the_meaning_of_timers_and_of_inferred_types() {
 }
 
 #[test]
-fn accepted_deploys_run_each_edited_or_unconditional_step_once() {
-    check_histories(&[Action::ExtendFinishedStep, Action::AddUnconditionalStep].repeat(2), 96, None);
-}
-
-#[test]
-fn accepted_deploys_repeat_no_step_whose_condition_is_raised() {
-    check_histories(&[Action::RaiseFinishedCondition].repeat(3), 96, None);
+fn accepted_deploys_omit_no_step_for_a_stored_version() {
+    check_histories(&[Action::AddLateStep].repeat(3), 96, None);
 }
 
 #[test]
@@ -329,10 +312,7 @@ fn check_histories(further_actions: &[Action], case_count: u32, derivation_count
     let counts = counts.into_inner();
     assert!(
         counts.iter().all(|(&action, &count)| (count == 0)
-            == matches!(
-                action,
-                RenameWithoutStep | RenameEntryWithoutStep | ExtendFinishedStep | RaiseFinishedCondition
-            )),
+            == matches!(action, RenameWithoutStep | RenameEntryWithoutStep | AddLateStep)),
         "counts={counts:?}"
     );
 }

@@ -87,11 +87,7 @@ fn compare_steps(program: &Program, steps: &[Step], fetch_mode: FetchMode) -> Ve
                 model.version += usize::from(harness.list_source_objects().is_empty());
                 model.program = program;
                 let candidate = build_application(&program.format_source(model.version));
-                // The hotfix can delete the statements of `migrate`.
-                let plan = (harness.plan_deploy(&candidate, DeployMode::Hotfix, &[])).or_else(|error| {
-                    assert!(format!("{error:?}").contains("migrate"), "{error:?}");
-                    harness.plan_deploy(&candidate, DeployMode::Hotfix, &["Peer".into()])
-                });
+                let plan = harness.plan_deploy(&candidate, DeployMode::Hotfix, &[]);
                 harness.install_application(plan.unwrap().application);
                 continue;
             }

@@ -211,7 +211,13 @@ impl Program {
         let format_body = |statements: &[Statement], level| {
             String::from_iter(statements.iter().map(|statement| format!("  {{ {} }}\n", statement.format(level))))
         };
-        let mut members = format!("async migrate(state: number) {{\n{}}}\n", format_body(&self.migration, 0));
+        let mut members = match version {
+            1 => String::new(),
+            _ => {
+                let body = format_body(&self.migration, 0);
+                format!("static migrations = {{ async {version}() {{ let state = {version} - 1;\n{body}}} }};\n")
+            }
+        };
         for (level, methods) in self.methods.iter().enumerate() {
             for (index, statements) in methods.iter().enumerate() {
                 let (name, body) = (format_method_name(level, index), format_body(statements, level));
@@ -242,7 +248,6 @@ impl Program {
                }}
              }}
              class Peer extends Persistent {{
-               static version = {version};
                peers: any[] = []; grant: any; total = 0; counter = new Counter(MAX_COUNT / 2, {{ min: 0, max: MAX_COUNT }});
                entries = new PersistentMap<number, any>(); log = new PersistentList<number>();
                lost = new PersistentList<number[]>(); items: any[] = []; latest = {{ count: 0 }};

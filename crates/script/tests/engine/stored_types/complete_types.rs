@@ -64,7 +64,7 @@ fn a_narrowed_union_needs_a_migration_that_converts_the_lost_member() {
         if old.contains("set()") {
             cluster.harness.call_on(item, "set", &[]).unwrap();
         }
-        cluster.expect_refusal(&format_item(new), "set `static version = 2` in Item");
+        cluster.expect_refusal(&format_item(new), "add version 2 to Item.migrations");
         expect_failure(
             cluster.check_deploy(&format_version(2, new, "")).map(|_| 0.into()),
             ErrorCode::InvalidValue,
@@ -113,7 +113,7 @@ fn each_bound_that_a_construction_assigns_is_compared() {
         let mut cluster = Cluster::new(&format_source(&members));
         let (item, members) = (cluster.create_item(), members.replace("5000", "100"));
         cluster.expect_refusal(&format_source(&members), "assign it a new Counter");
-        let step = "static version = 2; migrate() { this.a = new Counter(0, { min: -100 }); }";
+        let step = "static migrations = { 2() { this.a = new Counter(0, { min: -100 }); } };";
         cluster.deploy(&format_source(&format!("{members} {step}")));
         cluster.harness.finish_backfill().unwrap();
         assert!(cluster.harness.call_on(item, "take", &[]).is_err(), "{members}");
@@ -273,9 +273,8 @@ fn a_confirmation_accepts_an_edited_source_of_a_type_or_a_bound_also_in_a_hotfix
     ] {
         for mode in [DeployMode::Ordinary, DeployMode::Hotfix, DeployMode::Revert] {
             let (mut cluster, item) = store_item(members);
-            cluster.deploy(&format_version(2, members, "if (from < 2) console.log();"));
-            let (version, step) =
-                if mode == DeployMode::Revert { (3, "") } else { (2, "if (from < 2) console.log();") };
+            cluster.deploy(&format_version(2, members, "console.log();"));
+            let (version, step) = if mode == DeployMode::Revert { (3, "") } else { (2, "console.log();") };
             let source = format_version(version, &members.replace("100", "150"), step);
             if mode == DeployMode::Ordinary {
                 cluster.harness.finish_backfill().unwrap();
