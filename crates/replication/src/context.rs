@@ -18,6 +18,8 @@ use vatline_storage::{LogSequence, RowReader, StateStore};
 
 use crate::{
     Config, GroupMember, Membership, ReplicaId,
+    background_pacer::BackgroundPacer,
+    catch_ups::CatchUps,
     conflicts::Conflicts,
     deferred_batches::DeferredBatches,
     entry::WriteBatch,
@@ -61,6 +63,8 @@ pub(crate) struct Context {
     /// See [`crate::Replicator::set_failure_domains`].
     pub failure_domains: Option<FxHashMap<NodeId, String>>,
     pub followers: Followers,
+    pub catch_ups: CatchUps,
+    pub pacer: BackgroundPacer,
     /// For the small entries of other leaders while the disk is overrun, so that large writers do not stop quiet timelines.
     overrun_reserve: ByteReserve,
     /// While the log is overrun: each leader's commit index, and when it first sent uncommitted entries with that index.
@@ -173,6 +177,8 @@ impl Context {
             conflicts: Conflicts::default(),
             failure_domains: None,
             followers: Followers::default(),
+            catch_ups: CatchUps::default(),
+            pacer: BackgroundPacer::new(&config),
             overrun_reserve: ByteReserve::new(config.checkpoint_bytes / 4),
             pending_commits: FxHashMap::default(),
             fence_ceiling,

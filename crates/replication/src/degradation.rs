@@ -49,6 +49,8 @@ pub(crate) struct Scores {
     pub cut_link_count: u32,
     /// Row reads and log records per second.
     pub operation_rate: u64,
+    /// The mean wait of its leaders for a follower in the last tick. Only [`crate::background_pacer`] uses it.
+    pub commit_latency: Option<Duration>,
 }
 
 /// What a node tells its peers about itself.

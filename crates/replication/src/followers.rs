@@ -41,6 +41,8 @@ struct Follower {
     first_number: u16,
     /// The index in `requests` of the first that is neither answered nor hedged.
     hedge_index: usize,
+    /// The sum and the number of the latencies since [`Followers::take_mean_latency`].
+    latency_total: (Duration, u32),
 }
 
 impl Follower {
@@ -68,6 +70,7 @@ impl Follower {
         let Some(request) = self.requests.get_mut(index).filter(|request| !request.is_answered) else { return };
         request.is_answered = true;
         let (sample, mean) = (now - request.sent_at, self.mean_latency.unwrap_or(now - request.sent_at));
+        self.latency_total = (self.latency_total.0 + sample, self.latency_total.1 + 1);
         self.mean_latency = Some((mean * (SMOOTHING_DIVISOR - 1) + sample) / SMOOTHING_DIVISOR);
         self.skip_answered_requests();
     }
@@ -142,6 +145,13 @@ impl Followers {
         if let Some(follower) = self.nodes.get_mut(&node) {
             follower.finish_request(now, number.wrapping_sub(follower.first_number).into());
         }
+    }
+
+    /// Returns the mean latency of the requests that were answered since the last call.
+    pub fn take_mean_latency(&mut self) -> Option<Duration> {
+        let totals = self.nodes.values_mut().map(|follower| std::mem::take(&mut follower.latency_total));
+        let (sum, count) = totals.fold((Duration::ZERO, 0), |total, (sum, count)| (total.0 + sum, total.1 + count));
+        sum.checked_div(count)
     }
 
     pub fn get_hedge_deadline(&self) -> Option<Duration> {

@@ -110,6 +110,8 @@ fn build_messages() -> Vec<NodeMessage> {
         is_starting: false,
         is_stopping: false,
         is_watching: true,
+        has_missing_entries: true,
+        is_catching_up: false,
         clock: Default::default(),
         health: Default::default(),
     };

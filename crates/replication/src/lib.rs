@@ -14,6 +14,8 @@
 //! A leader therefore reads the state store through a cache that pins every row written since the last checkpoint, and
 //! a new leader builds that cache from its entries.
 
+mod background_pacer;
+mod catch_ups;
 mod checkpoint_job;
 mod cluster_clock;
 mod config;

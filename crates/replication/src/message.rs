@@ -426,6 +426,10 @@ pub(crate) struct Heartbeat {
     pub is_stopping: bool,
     /// The sender watches the recipient, and needs its heartbeats.
     pub is_watching: bool,
+    /// The sender's leaders have committed entries that the recipient has not been sent or has not acknowledged.
+    pub has_missing_entries: bool,
+    /// The sender should not yet take back its leaderships.
+    pub is_catching_up: bool,
     pub clock: ClockSample,
     pub health: HealthReport,
 }

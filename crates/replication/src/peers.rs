@@ -38,6 +38,9 @@ pub(crate) struct Peer {
     pub echo: u64,
     pub is_watched: bool,
     pub is_stopping: bool,
+    /// Those of its latest [`Heartbeat`].
+    pub has_missing_entries: bool,
+    pub is_catching_up: bool,
     /// The connection was reset, or pings went unanswered.
     pub is_disconnected: bool,
     pub silent_tick_count: u32,
@@ -87,6 +90,7 @@ impl Peer {
         self.reports_unhealthy = !heartbeat.is_healthy;
         self.is_starting = heartbeat.is_starting;
         self.is_stopping = heartbeat.is_stopping;
+        (self.has_missing_entries, self.is_catching_up) = (heartbeat.has_missing_entries, heartbeat.is_catching_up);
         self.is_disconnected = false;
         self.silent_tick_count = 0;
         self.witness_record_count(heartbeat.boot.id, heartbeat.record_count);

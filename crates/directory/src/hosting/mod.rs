@@ -165,7 +165,8 @@ impl Hosting {
                 self.undone_moves.tick(context, replicator);
             }
             self.shedder.tick(context, exchanges, replicator);
-            self.leadership_return.tick(context, replicator, is_busy);
+            let is_loaded = self.get_load().latest >= context.settings.min_shedding_load.into();
+            self.leadership_return.tick(context, replicator, is_loaded, is_busy);
         }
     }
 }

@@ -249,6 +249,23 @@ fn steal_time_moves_a_part_of_the_leaderships_of_a_saturated_node() {
     assert!(counts.windows(2).all(|pair| (0..=32).contains(&(pair[0] - pair[1]))), "{counts:?}");
 }
 
+#[test]
+fn a_loaded_node_returns_leaderships_gradually() {
+    let (mut cluster, vats) = start_cluster(3, 6, 300);
+    let (load, leader_count) = (create_even_load(&mut cluster, &vats, 20), count_leaders(&mut cluster, NodeId(3)));
+    cluster.crash_node(NodeId(3));
+    cluster.run_for(2 * SECOND);
+    run_load(&mut cluster, 3, &load);
+    cluster.start_node(NodeId(3));
+    let mut counts = vec![0];
+    for _ in 0..12 {
+        run_load(&mut cluster, 1, &load);
+        counts.push(count_leaders(&mut cluster, NodeId(3)));
+    }
+    assert_eq!((counts[1], counts[12]), (0, leader_count), "{counts:?}");
+    assert!(counts.windows(2).all(|pair| pair[1] - pair[0] <= leader_count / 4), "{counts:?}");
+}
+
 /// Runs one period of 7 s for each element of `weights`, which has the writes per round of 20 vats of each node.
 /// Returns the number of transfers.
 fn run_bursts(cluster: &mut Cluster, vats: &[TimelineId], weights: &[[u32; 9]]) -> u64 {

@@ -141,6 +141,8 @@ pub struct ReplicationReport {
     /// See [`crate::ProcessorScore`].
     pub processor_speed: u64,
     pub processor_steal_percent: u64,
+    pub background_bytes_per_second: u64,
+    pub catch_up_bytes_total: u64,
     pub cache_bytes: u64,
     /// Log records that wait for a sync.
     pub unsynced_bytes: u64,

@@ -24,7 +24,7 @@ use crate::{
 
 const MAX_BACKOFF_EXPONENT: u32 = 3;
 /// A vote can wait for the sync in progress and then for its own, first on the candidate and then on the voter.
-const SYNCS_PER_ELECTION: u32 = 5;
+const SYNCS_PER_ELECTION: u32 = 4;
 
 /// At least the margin by which a leader's fence is ahead of its clock.
 const MAX_VOTE_DEFERRAL: Duration = Duration::from_millis(25);
@@ -162,7 +162,11 @@ impl Replica {
         sync_times.sort_unstable();
         sync_times.truncate(self.membership().voters().count() / 2);
         let sync_time = sync_times.into_iter().fold(context.sync_progress.last_duration, Duration::max);
-        self.election.vote_time.is_some_and(|time| context.now < time + sync_time * SYNCS_PER_ELECTION)
+        // Those times are whole ticks, and up to two too low.
+        let max_sync_time = sync_time + 2 * context.config.tick_interval;
+        let sampled_time = context.peers.own_health.typical_sync_time.min(max_sync_time);
+        let election_time = (sync_time * (SYNCS_PER_ELECTION + 1)).max(sampled_time * SYNCS_PER_ELECTION);
+        self.election.vote_time.is_some_and(|time| context.now < time + election_time)
     }
 
     /// Returns true, and keeps `reply`, if the fence of the previous leader may be ahead of the cluster's clocks. A leader

@@ -265,6 +265,9 @@ impl Replica {
         {
             return;
         }
+        if self.try_queue_catch_up(context, sender, &reply) {
+            return;
+        }
         let raft_id = sender.to_raft_id();
         let Some(message) = reply.into_raft(raft_id) else { return };
         let (is_current, is_rejection, index) = (message.term == self.raft.term, message.reject, message.index);
@@ -279,8 +282,12 @@ impl Replica {
             }
             return;
         }
+        // The search for the end of a lagging follower's log takes one entry at a time.
+        let is_search = is_rejection && self.leader.is_some() && !self.is_follower_required(context, sender);
         self.drive_raft(context, |raft| {
+            raft.max_msg_size = if is_search { 0 } else { super::MAX_APPEND_BYTES };
             step_raft(raft, message);
+            raft.max_msg_size = super::MAX_APPEND_BYTES;
             if let Some(progress) = raft.mut_prs().get_mut(raft_id) {
                 // In `raft` 0.7 a late rejection can lower `next_idx` to `matched`, where no probe's answer counts.
                 progress.next_idx = progress.next_idx.max(progress.matched + 1);
@@ -399,6 +406,10 @@ impl Replica {
             if member.id == self.member.id || is_current || !self.is_available(context, &member) {
                 continue;
             }
+            if self.is_catch_up_queued(context, member.id) {
+                self.activate_leader(context);
+                continue;
+            }
             context.counters.retransmissions_total += u64::from(progress.matched < expected_index);
             if progress.matched < expected_index || expected_index == last_index {
                 // The probe shares the heartbeat's packet. If nobody waits for an entry, so does its reply.
@@ -465,6 +476,11 @@ impl Replica {
                 progress.become_probe();
             }
             progress.pause();
+            let is_queued = |other: &&GroupMember| context.catch_ups.is_queued(self.timeline, other.id.node);
+            // The majority may now need one of them.
+            for other in Vec::from_iter(self.other_members().filter(is_queued).copied()) {
+                self.probe_follower(context, other.id);
+            }
         }
     }
 

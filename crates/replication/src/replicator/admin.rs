@@ -78,6 +78,7 @@ impl Replicator {
             cut_link_count: self.measurements.cut_link_count.into(),
             processor_speed: self.measurements.processor.speed.into(),
             processor_steal_percent: self.measurements.processor.steal_percent.into(),
+            background_bytes_per_second: context.pacer.get_rate(),
             cache_bytes: context.cache_account.byte_count as u64,
             cache_hits_total: context.cache_account.hit_count,
             cache_misses_total: context.cache_account.miss_count,

@@ -96,6 +96,7 @@ impl Replicator {
             stall_time,
             processor: measurements.processor,
             cut_link_count: measurements.cut_link_count,
+            commit_latency: context.followers.take_mean_latency(),
             operation_rate: (new_count as f64 / elapsed_seconds) as u64,
         };
 
@@ -184,6 +185,10 @@ impl Replicator {
 
     pub fn get_degradation(&self) -> Option<Degradation> {
         self.context.peers.own_health.report.degradation
+    }
+
+    pub fn is_peer_degraded(&self, node: NodeId) -> bool {
+        self.context.peers.is_degraded(node)
     }
 
     pub fn degraded_peers(&self) -> impl Iterator<Item = NodeId> {

@@ -1,6 +1,7 @@
 //! Deterministic tests of several replicators. All durations are simulated time.
 
 mod backups;
+mod catch_up;
 mod checkpoints;
 mod confirmations;
 mod conflicts;
