@@ -105,7 +105,7 @@ impl Runner<'_> {
         self.charge_replaceable_write(&key, VALUE_COLUMN, cell.as_ref().map_or(0, |cell| cell.len()))?;
         match value.zip(cell.as_ref()) {
             Some((value, cell)) => {
-                self.replace_entry_copies(&key, value, cell)?;
+                self.replace_entry_copies(&collection, &key, value)?;
                 self.track_entry_copy(&collection, &key, (value, cell), CopyOrigin::Write)?;
             }
             None => self.forget_entry_copies(&key),
@@ -307,7 +307,7 @@ impl Runner<'_> {
         })
     }
 
-    fn look_up_entry(&self, map: &Attachment, key: &Key) -> Result<Option<CellValue>, NotFetched> {
+    pub(super) fn look_up_entry(&self, map: &Attachment, key: &Key) -> Result<Option<CellValue>, NotFetched> {
         self.queued_writes.find_write(map, key).map_or_else(|| self.read_entry(map, key), Ok)
     }
 
@@ -358,12 +358,12 @@ impl Runner<'_> {
         self.verify_entry(collection, key, &value).map(|()| value)
     }
 
-    /// `is_current` returns false for an entry that has been replaced since the scan, so that no change of its copy is lost.
+    /// `is_present` returns false for an entry that has been deleted since the scan, so that no change of its copy is lost.
     pub(super) fn continue_scan(
         &self,
         collection: &Rc<Attachment>,
         progress: &mut ScanProgress,
-        is_current: impl Fn(&Key) -> bool,
+        is_present: impl Fn(&Key) -> bool,
     ) -> Step<Value> {
         let prefix = collection.get_entry_prefix();
         while let Some(scan) = progress.get_next_page() {
@@ -378,7 +378,7 @@ impl Runner<'_> {
                 self.charge_heap(row.get_byte_count())?;
                 let cell = row.get_value().unwrap_or_default();
                 let value = self.decode_entry(collection, key, cell)?;
-                if is_current(key) {
+                if is_present(key) {
                     self.track_entry_copy(collection, key, (&value, cell), CopyOrigin::Read)?;
                 }
                 progress.results.push(match collection.descriptor {

@@ -12,7 +12,6 @@ mod codec;
 mod collections;
 mod constants;
 mod counters;
-mod entry_changes;
 mod entry_copies;
 mod facets;
 mod fields;

@@ -16,6 +16,7 @@ use super::{
     Runner, Step,
     collections::CollectionOperation,
     counters::Attachment,
+    entry_copies::CopyOrigin,
     queued_writes::{EntryId, Write},
     scheduler::{Frame, Operation},
 };
@@ -112,23 +113,30 @@ impl Runner<'_> {
                 read.find_previous_value(&(map.index, key.clone())).map_or_else(|| self.read_entry(map, key), Ok)?;
             return Ok(match (&read.operation, cell) {
                 (CollectionOperation::Has(_), cell) => self.context.new_boolean(cell.is_some()),
-                (_, Some(cell)) => self.decode_entry(map, key, &cell)?,
+                (_, Some(cell)) => {
+                    let is_present = self.look_up_entry(map, key)?.is_some();
+                    let value = self.decode_entry(map, key, &cell)?;
+                    if is_present {
+                        self.track_entry_copy(map, key, (&value, &cell), CopyOrigin::Read)?;
+                    }
+                    value
+                }
                 (_, None) => self.context.new_undefined(),
             });
         }
         // The turn computes sizes and ranges, so it has the previous values for the duration of the read.
         self.flush_queued_writes(map)?;
         let previous_values = read.list_previous_values(map);
-        let current_values =
-            previous_values.keys().map(|key| self.read_entry(map, key)).collect::<Result<Vec<_>, _>>()?;
+        let current_values = previous_values.keys().map(|key| self.read_entry(map, key).map(|cell| (key, cell)));
+        let current_values = current_values.collect::<Result<BTreeMap<_, _>, _>>()?;
         previous_values.iter().try_for_each(|(key, value)| self.write_entry(map, key, value.clone()))?;
         let result = match &mut read.operation {
             CollectionOperation::Scan(progress) => {
-                self.continue_scan(map, progress, |key| !previous_values.contains_key(key))
+                self.continue_scan(map, progress, |key| current_values.get(key).is_none_or(Option::is_some))
             }
             _ => Ok(self.new_integer(self.get_count(map))),
         };
-        previous_values.keys().zip(current_values).try_for_each(|(key, value)| self.write_entry(map, key, value))?;
+        current_values.into_iter().try_for_each(|(key, value)| self.write_entry(map, key, value))?;
         result
     }
 }

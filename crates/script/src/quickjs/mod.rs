@@ -19,7 +19,6 @@ mod callbacks;
 mod context;
 mod cpu_clock;
 pub mod heap_account;
-mod lineage;
 pub mod loader;
 mod race_hooks;
 mod snapshot;
@@ -30,7 +29,6 @@ pub use budget::{Budget, Resource};
 pub use callbacks::Host;
 pub use context::{Context, Snapshot};
 pub use cpu_clock::read_other_thread_cpu_time;
-pub use lineage::LineageId;
 pub use race_hooks::StrandEvent;
 pub use value::{Atom, Kind, OwnedAtom, Settlement, Value};
 

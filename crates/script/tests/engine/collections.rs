@@ -106,8 +106,8 @@ fn a_copy_is_checked_after_its_entry_has_been_set() {
     for (body, is_lost) in [
         ("await this.countView(); await this.countView(); copy.isSold = true;", true),
         ("await this.countView(); copy.isSold = true; this.map.set(1, copy);", false),
-        ("while (copy.viewCount++ < 3) this.map.set(1, { ...copy }); this.map.delete(1);", false),
-        ("await this.countView(); copy.isSold = true; await this.history.append(copy);", false),
+        ("while (copy.viewCount++ < 3) this.map.set(1, copy); this.map.delete(1);", false),
+        ("await this.countView(); copy.isSold = true; await this.history.append(copy);", true),
     ] {
         let mut harness = Harness::new(&format!(
             "export default class Root extends Persistent {{

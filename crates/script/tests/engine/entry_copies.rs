@@ -1,5 +1,6 @@
-//! A changed copy of an entry is stored, or the call aborts.
+//! A changed copy of an entry is itself stored, or the call aborts.
 
+use rand::{Rng, SeedableRng, rngs::SmallRng};
 use vatline_model::ErrorCode;
 
 use crate::harness::*;
@@ -12,7 +13,6 @@ fn run_body(body: &str) -> Result<vatline_value::Value, vatline_model::Failure> 
            constructor() {{ super(); this.map.set(1, {{ count: 0, ratio: NaN, tags: [], sale: {{ isPaid: false }} }}); }}
            async increment() {{ const entry = await this.map.get(1); this.map.set(1, {{ ...entry, count: entry.count + 1 }}); }}
            async incrementAndFail() {{ await this.increment(); this.map.delete(1); throw new Error(); }}
-           countElements(list) {{ return list.length; }}
            async run() {{ const {{ map }} = this, copy = await map.get(1); {body} }}
          }}"
     ));
@@ -80,40 +80,50 @@ fn a_change_of_the_last_copy_is_lost_to_a_value_from_an_earlier_one() {
     }
 }
 
+/// Each pair has a program that aborts, and its form with a remedy that the error names.
 #[test]
-fn the_last_copy_can_change_before_and_after_its_entry_is_replaced() {
-    for body in [
-        "map.set(1, []); copy.tags.push(2, 1); return copy.tags.sort();",
-        "map.set(1, { count: 0 }); delete copy.sale; map.set(1, { count: 1 }); return copy;",
-        "map.set(1, { ...copy }); return ++copy.count;",
-        "map.set(1, [1, 2, 3]); await map.get(1); const list = await map.get(1); list.push(4); map.set(1, list.slice(-3));",
-        "const last = await map.get(1); last.count += 5; map.set(1, { ...last, count: Math.min(last.count, 0) });",
-        "const last = await map.get(1); last.scratch = 1; map.set(1, { count: last.count });",
+fn another_value_does_not_store_a_change_and_each_remedy_commits() {
+    for (aborting_body, corrected_body) in [
+        ("copy.count++; map.set(1, { ...copy });", "copy.count++; map.set(1, copy);"),
+        ("map.set(1, { ...copy }); copy.count++;", "map.set(1, { ...copy }); copy.count++; map.set(1, copy);"),
+        ("map.set(1, 0); copy.tags.push(1);", "map.set(1, 0); structuredClone(copy).tags.push(1);"),
+        (
+            "await this.increment(); copy.count += 2; await this.increment();",
+            "await this.increment(); const last = await map.get(1); last.count += 2; map.set(1, last); await this.increment();",
+        ),
+        (
+            "map.set(2, [1, 2]); const list = await map.get(2); list.push(3); map.set(2, list.slice(-2));",
+            "map.set(2, [1, 2]); const list = structuredClone(await map.get(2)); list.push(3); map.set(2, list.slice(-2));",
+        ),
+        (
+            "map.set(2, [1, 2]); const first = await map.get(2); (await map.get(2)).pop(); map.set(2, [...first, 2]);",
+            "map.set(2, [1, 2]); const first = await map.get(2); first.pop(); first.push(2); map.set(2, first);",
+        ),
+        (
+            "const old = map.get(1); map.set(1, { count: 5 }); (await old).count++;",
+            "const old = map.get(1); map.set(1, { count: 5 }); structuredClone(await old).count++;",
+        ),
+        (
+            "const old = map.scan(); map.set(1, { count: 5 }); (await old)[0][1].count++;",
+            "const old = map.scan(); map.set(1, { count: 5 }); const [[, entry]] = await old; entry.count++; map.set(1, entry);",
+        ),
     ] {
-        run_body(body).unwrap();
+        let remedies = "pass the changed object itself to set after its last change, or change a structuredClone of it";
+        expect_failure(run_body(aborting_body), ErrorCode::InvalidValue, remedies);
+        run_body(corrected_body).unwrap();
     }
 }
 
 #[test]
-fn a_change_that_a_later_value_derives_from_commits() {
+fn a_call_that_loses_no_change_commits() {
     for body in [
-        "copy.count += 3; map.set(1, { ...copy, rank: (await map.scan()).length });",
-        "copy.sale.isPaid = true; await map.get(1); map.set(1, { ...copy, sale: { ...copy.sale, rank: 1 } });",
-        "for (let index = 0; index < 3; index++) { copy.count++; map.set(1, { total: 2 * copy.count }); }",
-        "await this.increment(); for (let index = 0; index < 3; index++) { const entry = await map.get(1); entry.count++; map.set(1, { ...entry, count: 0 }); }",
-        "for (let index = 0; index < 300; index++) { copy.tags.push(index); map.set(1, { ...copy }); } map.set(1, 0);",
-        "await this.increment(); await this.increment(); copy.sale.isPaid = true; map.set(1, { ...copy }); map.set(1, 0);",
-        "await map.get(1); map.set(1, { ...copy }); copy.count++; map.set(1, { total: 2 * copy.count });",
-        "await this.increment(); copy.sale.isPaid = true; await map.scan(); map.set(1, { ...copy });",
-        "await map.scan(); for (let index = 0; index < 3; index++) { copy.count++; map.set(1, { ...copy }); }",
-        "for (let index = 0; index < 3; index++) { copy.count++; await map.scan(); map.set(1, { ...copy }); }",
-        "copy.count++; await map.scan(); const { ratio, ...rest } = copy; map.set(1, Object.assign({ rank: 1 }, rest));",
-        "copy.count++; map.set(1, { ...await map.get(1), ...copy });",
-        "const last = await map.get(1); last.count++; map.set(1, { ...copy, count: last.count });",
-        "const last = await map.get(1); last.count++; map.set(2, { count: 0 }); map.set(1, { ...await map.get(2) });",
-        "const stored = { ...copy }; map.set(1, stored); stored.tags.push(1); map.set(1, stored);",
+        "map.set(1, { ...copy, count: copy.count + 1, tags: [...copy.tags, 1] });",
+        "for (let index = 0; index < 3; index++) { copy.count++; await map.scan(); map.set(1, copy); }",
+        "const tags = []; for (let index = 0; index < 300; index++) { tags.push(index); map.set(1, { tags }); }",
+        "const stored = { count: 0 }; for (const key of [2, 3, 4]) { stored.count++; map.set(key, stored); }",
+        "copy.count++; copy.count--;",
         "const old = map.get(1); map.delete(1); (await old).count++;",
-        "const old = map.scan(); map.set(1, 0); (await old)[0][1].count++;",
+        "const old = map.scan(); map.delete(1); (await old)[0][1].count++;",
         "await this.increment(); map.delete(1); copy.count++;",
         "for (let index = 0; index < 20_000; index++) await this.increment();",
     ] {
@@ -121,159 +131,153 @@ fn a_change_that_a_later_value_derives_from_commits() {
     }
 }
 
-#[test]
-fn a_spread_of_a_template_is_no_spread_of_an_earlier_copy() {
-    for first_write in ["", "map.set(1, template);", "map.set(1, { ...template });"] {
-        for spreads in ["...template", "...last, ...template", "...template, ...last"] {
-            run_body(&format!(
-                "map.set(2, {{ tags: [] }}); const template = await map.get(2); {first_write}
-                 for (const tag of [1, 2, 3]) {{
-                   const last = await map.get(1); last.tags.push(tag);
-                   map.set(1, {{ {spreads}, tags: last.tags.toReversed().slice(0, 1) }});
-                 }}"
-            ))
-            .unwrap();
+const KEY_COUNT: usize = 2;
+
+/// The rule of `docs/api.md`, for objects with one number.
+#[derive(Clone, Default)]
+struct Oracle {
+    entries: [Option<u32>; KEY_COUNT],
+    objects: Vec<ModelObject>,
+    /// For each entry, the indexes of the objects that are its copies.
+    copies: [Vec<usize>; KEY_COUNT],
+    /// For each entry, the value of the last `set` and the copies that were read since.
+    recent_copies: [Vec<usize>; KEY_COUNT],
+    has_aborted: bool,
+}
+
+#[derive(Clone, Copy)]
+struct ModelObject {
+    count: u32,
+    is_read: bool,
+    is_changed: bool,
+}
+
+impl Oracle {
+    fn create_object(&mut self, count: u32, is_read: bool) -> usize {
+        self.objects.push(ModelObject { count, is_read, is_changed: false });
+        self.objects.len() - 1
+    }
+
+    fn add_copy(&mut self, key: usize, index: usize) {
+        self.copies[key].push(index);
+        self.recent_copies[key].push(index);
+    }
+
+    fn set_entry(&mut self, key: usize, index: usize) {
+        let recent = std::mem::take(&mut self.recent_copies[key]);
+        if recent.len() == 1 && !self.objects[recent[0]].is_read && !self.objects[index].is_read {
+            self.copies[key].pop();
+        } else {
+            self.has_aborted |= recent.iter().any(|&other| other != index && self.objects[other].is_changed);
+        }
+        self.objects[index].is_changed = false;
+        self.entries[key] = Some(self.objects[index].count);
+        self.add_copy(key, index);
+    }
+
+    /// Applies a random write of the entry `key`, and returns its code.
+    fn generate_write(&mut self, rng: &mut SmallRng, key: usize) -> String {
+        let index = rng.random_range(0..self.objects.len());
+        match rng.random_range(0..8) {
+            0 => {
+                self.entries[key] = None;
+                self.copies[key].clear();
+                self.recent_copies[key].clear();
+                format!("map.delete({key});")
+            }
+            1..4 => {
+                let spread = self.create_object(self.objects[index].count, false);
+                self.set_entry(key, spread);
+                format!("map.set({key}, objects[{spread}] = {{ ...objects[{index}] }});")
+            }
+            _ => {
+                self.set_entry(key, index);
+                format!("map.set({key}, objects[{index}]);")
+            }
         }
     }
-}
 
-#[test]
-fn a_changed_earlier_copy_is_the_source_of_each_kind_of_spread() {
-    for (initial, change, value) in [
-        ("[1]", "first.push(2)", "[...first, 3]"),
-        ("[1]", "first.push(2)", "[...[...first], ...[3]]"),
-        ("[1]", "first.push(2)", "[...first, ...await map.get(3)]"),
-        ("{ count: 0 }", "first.count++", "{ ...first, ...copy.sale, ...await map.get(3) }"),
-        ("{ count: 0 }", "first.count++", "{ ...Object.freeze(first) }"),
-        ("{ count: 0 }", "first.count++", "Object.assign({}, ...await readCopies(), first, ...await readCopies())"),
-    ] {
-        run_body(&format!(
-            "const readCopies = () => Promise.all(Array.from({{ length: 9 }}, () => map.get(3)));
-             map.set(2, {initial}); map.set(3, Array.isArray({initial}) ? [4] : {{ rank: 1 }});
-             const first = await map.get(2); {change}; await map.get(2); map.set(2, {value});"
-        ))
-        .unwrap();
-    }
-}
-
-/// Runs `body`, in which `first` and `last` are two copies of the entry 2, which is `[1, 2]`.
-fn run_with_array_copies(body: &str) -> Result<vatline_value::Value, vatline_model::Failure> {
-    run_body(&format!("map.set(2, [1, 2]); const first = await map.get(2), last = await map.get(2); {body}"))
-}
-
-#[test]
-fn an_unread_insertion_into_the_last_copy_is_lost_to_an_array_from_an_earlier_one() {
-    for insertion in [
-        "last.push(3);",
-        "last.unshift(3);",
-        "last.push(...[3, 4]);",
-        "if (!last.includes(3)) last.push(3);",
-        "for (const element of [3, 4]) { last.push(element); last.unshift(element); }",
-        "((list) => { list.push({ rank: 1 }); })(last);",
-        "await (async () => { await null; last.push(1); })();",
-    ] {
-        for writes in [
-            "map.set(2, [...first, 9]);",
-            "map.set(2, [9, ...first]); return last;",
-            "map.set(2, [...first]); map.set(2, [...await map.get(2), 9]);",
-        ] {
-            let result = run_with_array_copies(&format!("{insertion} {writes}"));
-            expect_failure(result, ErrorCode::InvalidValue, "Root.map[2]: a copy of this entry was changed");
+    /// Applies a random statement, and returns its code.
+    fn generate_statement(&mut self, rng: &mut SmallRng) -> String {
+        let key = rng.random_range(0..KEY_COUNT);
+        match (rng.random_range(0..10), self.entries[key]) {
+            (0..3, Some(count)) => {
+                let read = match rng.random() {
+                    true => format!("map.get({key})"),
+                    false => format!("map.scan({{ start: {key}, limit: 1 }})"),
+                };
+                let write = if rng.random_ratio(1, 3) { self.generate_write(rng, key) } else { String::new() };
+                let index = self.create_object(count, true);
+                if self.entries[key].is_some() {
+                    self.add_copy(key, index);
+                }
+                format!("read = {read}; {write} read = await read; objects[{index}] = read[0]?.[1] ?? read;")
+            }
+            (3..6, _) => {
+                let index = rng.random_range(0..self.objects.len());
+                self.objects[index].count += 1;
+                self.objects[index].is_changed = true;
+                format!("objects[{index}].count++;")
+            }
+            (6, _) => {
+                let is_deleted = rng.random::<bool>();
+                if !is_deleted {
+                    // The `set` is undone, but `tryCall` does not catch its abort.
+                    let mut tried = self.clone();
+                    let index = tried.create_object(7, false);
+                    tried.set_entry(key, index);
+                    self.has_aborted = tried.has_aborted;
+                }
+                format!("await tryCall(getRef(this)).writeAndFail({key}, {is_deleted});")
+            }
+            _ => self.generate_write(rng, key),
         }
     }
+
+    fn is_aborted(&self) -> bool {
+        self.has_aborted || self.copies.iter().flatten().any(|&index| self.objects[index].is_changed)
+    }
 }
 
 #[test]
-fn an_array_can_derive_from_an_insertion_into_the_last_copy() {
-    for read in [
-        "last.length",
-        "last[2] * 2",
-        "last['2'] * 2",
-        "last.at(-1) * 2",
-        "last.pop() * 2",
-        "last.shift()",
-        "last.reverse()[0] * 2",
-        "last.splice(2).join()",
-        "last.reduce((sum, element) => sum + element)",
-        "last.includes(3)",
-        "last.push(4)",
-        "last.unshift(4)",
-        "2 in last",
-        "`${last}`",
-        "JSON.stringify(last)",
-        "structuredClone(last)",
-        "last",
-        "[...last]",
-        "{ ...last }",
-        "[].concat(last)",
-        "[last].flat()",
-        "Array.from(last)",
-        "new Set(last).size",
-        "new Uint8Array(last)",
-        "Math.max(...last) * 2",
-        "Math.max.apply(null, last) * 2",
-        "Object.values(last)",
-        "Object.keys(last)",
-        "Object.create(last).length",
-        "Object.getOwnPropertyDescriptor(last, 2).value * 2",
-        "(([, , element]) => element * 2)(last)",
-        "(() => { let sum = 0; for (const element of last) sum += element; return sum; })()",
-        "(() => { let keys = ''; for (const key in last) keys += key; return keys; })()",
-        "await getRef(this).countElements(last)",
-    ] {
-        for suffix in ["", "last.push(5);"] {
-            let body = format!("last.push(3); const value = {read}; {suffix} map.set(2, [...first, value]);");
-            run_with_array_copies(&body).unwrap();
+fn random_programs_abort_exactly_if_the_oracle_does() {
+    let mut abort_count = 0;
+    for seed in 0..20 {
+        let mut rng = SmallRng::seed_from_u64(seed);
+        let programs = Vec::from_iter((0..100).map(|_| {
+            let mut oracle = Oracle { entries: [Some(0); KEY_COUNT], ..Oracle::default() };
+            oracle.create_object(100, false);
+            let statements = (0..rng.random_range(2..12)).map(|_| oracle.generate_statement(&mut rng));
+            (String::from_iter(statements), oracle)
+        }));
+        let methods = String::from_iter(programs.iter().enumerate().map(|(index, (body, _))| {
+            format!("async run{index}() {{ const {{ map }} = this, objects = [{{ count: 100 }}]; let read; {body} }}\n")
+        }));
+        let mut harness = Harness::new(&format!(
+            "export default class Root extends Persistent {{
+               map = new PersistentMap<number, any>();
+               reset() {{ for (let key = 0; key < {KEY_COUNT}; key++) this.map.set(key, {{ count: 0 }}); }}
+               async list() {{ return (await this.map.scan()).map(([key, {{ count }}]) => `${{key}}=${{count}};`).join(''); }}
+               writeAndFail(key, isDeleted) {{
+                 if (isDeleted) this.map.delete(key); else this.map.set(key, {{ count: 7 }});
+                 throw new Error();
+               }}
+               {methods}
+             }}"
+        ));
+        for (index, (body, oracle)) in programs.iter().enumerate() {
+            harness.expect_success("reset");
+            let result = harness.call(&format!("run{index}"), &[]);
+            assert_eq!(result.is_err(), oracle.is_aborted(), "seed={seed} body={body} result={result:?}");
+            if result.is_err() {
+                abort_count += 1;
+                expect_failure(result, ErrorCode::InvalidValue, "a copy of this entry was changed");
+            } else {
+                let entries = oracle.entries.iter().enumerate();
+                let entries = entries.filter_map(|(key, count)| Some(format!("{key}={};", (*count)?)));
+                harness.expect_result("list", &format!("\"{}\"", String::from_iter(entries)));
+            }
         }
     }
-    for body in [
-        "map.set(2, [...first, last.push(9)]);",
-        "map.set(2, [...first, last.pop()]);",
-        "last.push(3); map.set(2, [...first, 3, 4]);",
-        "last.push(3); map.set(2, [...first, ...last]);",
-        "last.push(3); map.set(2, []);",
-        "last.push(); map.set(2, [...first, 9]);",
-        "last.push(3); map.set(2, [...first]); map.set(2, last);",
-        "last.push(3); map.set(2, [...first]); map.set(3, last);",
-        "last.push(3); map.set(2, [...first]); map.set(2, last.toReversed());",
-        "last.push(3); map.set(2, [...first]); map.delete(2);",
-    ] {
-        run_with_array_copies(body).unwrap();
-    }
-}
-
-/// Each pair has a forgotten `set`, and a correct program with the same stored values and the same changes of copies.
-#[test]
-fn known_issue_a_change_that_its_value_does_not_reveal_commits() {
-    for (wrong_body, correct_body) in [
-        ("map.set(1, { ...copy }); copy.count++;", "map.set(1, { ...copy }); return ++copy.count;"),
-        (
-            "await this.increment(); copy.count += 2; await this.increment();",
-            "await this.increment(); copy.count += 2; map.set(1, { ...await map.get(1), count: copy.count });",
-        ),
-        (
-            "map.set(2, [1, 2]); const first = await map.get(2); (await map.get(2)).pop(); map.set(2, [...first, 2]);",
-            "map.set(2, [1, 2]); const first = await map.get(2); map.set(2, [...first, (await map.get(2)).pop()]);",
-        ),
-        (
-            "map.set(2, [1]); const first = await map.get(2), last = await map.get(2); last.push(5);
-             if (last.length > 9) throw new Error(); map.set(2, [...first, 2]);",
-            "map.set(2, [1]); const first = await map.get(2), last = await map.get(2); last.push(5);
-             map.set(2, [...first, last.length]);",
-        ),
-    ] {
-        run_body(correct_body).unwrap();
-        assert!(run_body(wrong_body).is_ok(), "the lost change is now detected, so this is no known issue");
-    }
-}
-
-/// The read is still queued at the write, and its copy is not tracked. Release 0.4.0 aborts these calls.
-#[test]
-fn known_issue_a_change_of_a_copy_whose_read_was_pending_at_a_write_commits() {
-    for body in [
-        "const old = map.get(1); map.set(1, { count: 5 }); (await old).count++;",
-        "const old = map.scan(); map.set(1, { count: 5 }); (await old)[0][1].count++;",
-    ] {
-        assert!(run_body(body).is_ok(), "the lost change is now detected, so this is no known issue");
-    }
+    assert!((400..1600).contains(&abort_count), "abort_count={abort_count}");
 }

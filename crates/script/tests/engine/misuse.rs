@@ -73,7 +73,6 @@ fn lost_change_of_an_entry_aborts() {
 fn stored_change_of_an_entry_commits() {
     expect_results(&[
         ("const entry = await map.get('a'); entry.sold++; map.set('a', entry); return (await map.get('a')).sold;", "1"),
-        ("const entry = await map.get('a'); entry.sold++; map.set('a', { ...entry }); return ++entry.sold;", "2"),
         ("const entry = await map.get('a'); map.delete('a'); return ++entry.sold;", "1"),
         ("return ++structuredClone(await map.get('a')).sold;", "1"),
         ("const entry = [0]; for (entry[0] of [1, 2]) await list.append(entry); return list.slice(1);", "[[1], [2]]"),
