@@ -143,11 +143,11 @@ impl ResourceManager {
         self.prepared.insert(prepared.vote.descriptor.id, prepared);
     }
 
-    pub fn vote_aborted(&mut self, attempt: AttemptId, effects: &mut Vec<Effect>) {
+    /// Any `gate` is safe. [`Gate::Commit`] lets the executor collect the conflicts of all participants for its retry.
+    pub fn vote_aborted(&mut self, attempt: AttemptId, gate: Gate, effects: &mut Vec<Effect>) {
         self.assert_has_not_voted(attempt);
         self.closed.insert(attempt);
-        // Safety does not need the gate. It lets the executor collect the conflicts of all participants for its retry.
-        effects.push(Effect::Send(Outgoing::Executor(attempt, Report::Refused), Gate::Commit));
+        effects.push(Effect::Send(Outgoing::Executor(attempt, Report::Refused), gate));
     }
 
     /// Starts or repeats the recovery by all participants, if `attempt` is prepared here.

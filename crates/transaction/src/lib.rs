@@ -308,7 +308,7 @@ impl Transactions {
                 if started_count == max_started_count {
                     return false;
                 }
-                if started_count % PREFETCH_GROUP_SIZE == 0 {
+                if started_count % PREFETCH_GROUP_SIZE == 0 && this.executor.has_queued_turn() {
                     this.prefetch_transactions(host);
                 }
                 started_count += 1;

@@ -27,6 +27,8 @@ pub(crate) type RowList = SmallVec<[RowAddress; 4 * PREFETCH_GROUP_SIZE]>;
 #[derive(Default)]
 pub(crate) struct Inputs {
     pub messages: Vec<Body>,
+    /// Empty between runs. It keeps its capacity.
+    own_messages: Vec<Body>,
     pub requests: Vec<(Requester, ClientRequest)>,
     pub loaded_steps: Vec<LeaderStep>,
     pub loaded_vats: Vec<(TimelineId, std::time::Duration)>,
@@ -66,8 +68,10 @@ impl Transactions {
     /// Like `dispatch_loopback`, for messages that commits and other inputs have caused, and whose memory is not in use.
     pub(crate) fn dispatch_waiting_loopback(&mut self, host: &mut Host) {
         while !self.services.router.loopback.is_empty() {
-            let mut messages = Vec::from(mem::take(&mut self.services.router.loopback));
+            let mut messages = mem::take(&mut self.inputs.own_messages);
+            messages.extend(self.services.router.loopback.drain(..));
             self.drain_in_groups(host, &mut messages, Self::prefetch_messages, Self::dispatch_own_message);
+            self.inputs.own_messages = messages;
         }
     }
 

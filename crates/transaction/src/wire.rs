@@ -204,6 +204,8 @@ pub(crate) enum Reply {
         attempt: AttemptId,
         timeline: TimelineId,
         refusal: Refusal,
+        /// The true rows, if the only reason is that counters in them would leave their bounds.
+        rows: Vec<(Key, Row)>,
     },
     BranchPrepared {
         attempt: AttemptId,

@@ -169,7 +169,7 @@ impl Leader {
             return;
         }
         if !is_valid {
-            return manager.vote_aborted(ATTEMPT, effects);
+            return manager.vote_aborted(ATTEMPT, Gate::Open, effects);
         }
         let (descriptor, timestamp) = (topology.descriptor.clone(), get_vote_timestamp(self.timeline));
         let vote = PreparedVote { descriptor, participant_index: self.timeline.0 - 1, timestamp };

@@ -247,17 +247,27 @@ impl Timelines for Replicator {
     /// Each pass follows one more pointer of every row.
     fn prefetch_rows(&self, rows: &[RowAddress]) {
         type List<T> = SmallVec<[T; 4 * PREFETCH_GROUP_SIZE]>;
-        let replicas: List<_> = rows.iter().filter_map(|row| Some((self.replicas.get(&row.timeline)?, row))).collect();
-        replicas.iter().for_each(|(replica, _)| prefetch_value(&replica.leader));
-        let leaders: List<_> =
-            replicas.iter().filter_map(|(replica, row)| Some((replica.leader.as_deref()?, &row.key))).collect();
-        leaders.iter().for_each(|(leader, _)| prefetch_value(*leader));
-        let lookups: List<_> = leaders
-            .iter()
-            .filter_map(|(leader, key)| Some((&leader.rows, leader.rows.prefetch_bucket(key)?)))
-            .collect();
-        let slots: List<_> =
-            lookups.iter().filter_map(|&(cache, hash)| Some((cache, cache.prefetch_slot(hash)?))).collect();
+        // The lists are filled in place, because `collect` would copy their whole capacity.
+        let mut replicas = List::new();
+        let mut leaders = List::new();
+        let mut lookups = List::new();
+        let mut slots = List::new();
+        for row in rows {
+            let Some(replica) = self.replicas.get(&row.timeline) else { continue };
+            prefetch_value(&replica.leader);
+            replicas.push((replica, &row.key));
+        }
+        for &(replica, key) in &replicas {
+            let Some(leader) = replica.leader.as_deref() else { continue };
+            prefetch_value(leader);
+            leaders.push((&leader.rows, key));
+        }
+        for &(cache, key) in &leaders {
+            cache.prefetch_bucket(key).into_iter().for_each(|hash| lookups.push((cache, hash)));
+        }
+        for &(cache, hash) in &lookups {
+            cache.prefetch_slot(hash).into_iter().for_each(|index| slots.push((cache, index)));
+        }
         slots.iter().for_each(|&(cache, index)| cache.prefetch_row(index));
     }
 

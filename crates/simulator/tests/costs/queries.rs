@@ -22,7 +22,7 @@ fn query_has_bounded_work() {
         work,
         Work {
             allocation_count: 205,
-            allocated_bytes: 64_000,
+            allocated_bytes: 47_000,
             logged_bytes: 135,
             sent_bytes: 1_150,
             execution_percent: 200,

@@ -3,18 +3,20 @@
 use std::time::Duration;
 
 use vatline_bench::schedule::{ANSWER_TIMEOUT, Request, ScheduleRunner, ScheduledRequest};
-use vatline_model::Token;
+use vatline_model::{ErrorCode, Token};
 use vatline_simulator::{application::ApplicationCluster, cluster::ClusterOptions};
 use vatline_value::Value;
 
 const TRIP_TIME: Duration = Duration::from_millis(2);
 const SOURCE: &str = r#"
-import { Persistent, PersistentMap, create, tryCall, type Ref } from "vatline";
+import { Counter, Persistent, PersistentMap, create, tryCall, type Ref } from "vatline";
 
 export class Payee extends Persistent {
   static queries = ["countLines"];
   ledger = new PersistentMap<number, number>();
   callCount = 0;
+  balance = new Counter(0, { min: 0 });
+  add(amount: number) { this.balance.add(amount); }
   setLine(id: number) { this.ledger.set(id, id); }
   deleteLine(id: number) { this.ledger.delete(id); }
   async failAfterLine(id: number) { this.ledger.set(id, id); await this.ledger.has(id); throw new Error("undone"); }
@@ -34,6 +36,7 @@ export class Payee extends Persistent {
     }
     return counts;
   }
+  async charge(payee: Ref<Payee>) { await payee.add(-1); this.balance.add(1); }
   takeNumberFrom(payee: Ref<Payee>) { return payee.takeNumber(); }
 }
 
@@ -44,8 +47,15 @@ export default class Root extends Persistent {
 
 /// Returns a payee, and the payees that other nodes lead.
 fn create_payees(count: u32) -> (ApplicationCluster, Token, Vec<Token>) {
-    let mut runner =
-        ApplicationCluster::new(1, ClusterOptions { network_latency: TRIP_TIME, ..ClusterOptions::new(4) });
+    let mut runner = ApplicationCluster::new(
+        1,
+        ClusterOptions {
+            network_latency: TRIP_TIME,
+            max_sync_time: Duration::from_micros(8),
+            max_loop_time: Duration::from_micros(20),
+            ..ClusterOptions::new(4)
+        },
+    );
     let root = runner.deploy_sources(&[("main.ts", SOURCE)]).unwrap();
     let payees = runner.run_requests((0..count).map(|_| Request::call(root, "createPayee", [])).collect()).unwrap();
     let mut payees = Vec::from_iter(payees.iter().map(|payee| payee.as_token().unwrap()));
@@ -112,4 +122,22 @@ fn method_that_needs_a_number_of_its_argument_learns_to_execute_once() {
         runner.run_for(Duration::from_secs(1));
     }
     assert!(execution_counts[0] == 2 && execution_counts[10..] == [1; 10], "execution_counts={execution_counts:?}");
+}
+
+#[test]
+fn call_on_a_guess_that_lacks_funds_fails_one_round_trip_later_than_it_would_commit() {
+    let (mut runner, caller, payees) = create_payees(8);
+    runner.cluster.network.has_jitter = false;
+    measure_request(&mut runner, Request::call(payees[0], "add", [100.into()]));
+    // The first calls give the caller's node a row with funds to guess.
+    let payers = [payees[0], payees[0], payees[0], payees[0], payees[1]];
+    let mut requests = (1..).zip(payers).map(|(index, payer)| ScheduledRequest {
+        send_time: Duration::from_secs(index),
+        retry_timeout: ANSWER_TIMEOUT,
+        request: Request::call(caller, "charge", [payer.into()]),
+    });
+    let replies = runner.run_schedule(&mut requests).unwrap();
+    assert_eq!(replies[4].result.as_ref().unwrap_err().code, ErrorCode::CounterOutOfBounds);
+    let added_trip_count = (replies[4].time - replies[3].time - Duration::from_secs(1)).div_duration_f64(TRIP_TIME);
+    assert_eq!(added_trip_count.round(), 2.0, "added_trip_count={added_trip_count}");
 }

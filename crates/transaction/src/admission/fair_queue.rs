@@ -280,10 +280,11 @@ impl<T> FairQueue<T> {
 
     /// Advances the clock, lets paused flows try again, and returns the entries that the rule now refuses.
     pub fn begin_review(&mut self, now: Duration) -> Vec<(T, Overload)> {
-        let step = now.saturating_sub(mem::replace(&mut self.passed_at, now)).min(MAX_CLOCK_STEP);
+        let previous_time = mem::replace(&mut self.passed_at, now);
         if self.length == 0 {
             return Vec::new();
         }
+        let step = now.saturating_sub(previous_time).min(MAX_CLOCK_STEP);
         self.backlog_age += step;
         if self.has_ready_entry() {
             self.rule.record_service(step, 0.0);

@@ -99,6 +99,10 @@ impl ThreadLoad {
 
     /// One long step is a stall, and no standing queue.
     pub fn get_load(&self, resource: Resource) -> Load {
+        // No load below `Load::MIN_REPORTED` has an effect.
+        if self.step_times[0].min(self.step_times[1]) < const { CONTENDED_STEP_TIME.checked_div(2).unwrap() } {
+            return Load::default();
+        }
         let count = self.request_counts.get(&resource).copied().unwrap_or(0);
         let share = f64::from(count) / f64::from(self.max_request_count.max(1));
         let is_contended = resource == Resource::Turns && !self.contended_time.is_zero();
@@ -121,6 +125,12 @@ impl Services {
         let is_deferrable = self.router.relays.get_packet_interval().is_none();
         let load = self.count_request(host, resource);
         self.report_load(*origin, resource, load, is_deferrable);
+    }
+
+    /// Like [`Self::record_request`], for a prepare that this node passes to its own leader of `timeline` without a message.
+    pub fn record_own_prepare(&mut self, host: &Host, timeline: TimelineId) {
+        let load = self.count_request(host, Resource::Commits(timeline));
+        self.report_load(self.node, Resource::Commits(timeline), load, false);
     }
 
     /// Like [`Self::record_request`], for a submission to a sequencer whose queue has `queue_delay`.

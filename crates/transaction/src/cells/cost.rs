@@ -36,7 +36,7 @@ impl StepCost for RowFootprint {
 
 impl StepCost for (Key, RowFootprint) {
     fn get_step_cost(&self) -> usize {
-        self.0.len() / BYTES_PER_COST + self.1.get_step_cost()
+        self.1.get_keyed_step_cost(&self.0)
     }
 }
 
@@ -82,6 +82,10 @@ impl CellFootprint {
 }
 
 impl RowFootprint {
+    pub(super) fn get_keyed_step_cost(&self, key: &Key) -> usize {
+        key.len() / BYTES_PER_COST + self.get_step_cost()
+    }
+
     pub(super) fn get_commit_cost(&self) -> usize {
         if self.is_changed() { WRITE_COST } else { usize::from(!self.is_empty()) }
     }

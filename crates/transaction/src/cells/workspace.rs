@@ -12,8 +12,8 @@ use vatline_model::{
 };
 
 use super::{
-    Addition, Digest, Footprint, Footprints, MAX_SCAN_BYTES, Needs, RowBase, RowFootprint, SIZE_COLUMN, ScanRead,
-    Schedule, Sending, StepCost, Write, can_grow,
+    Addition, Digest, Footprint, Footprints, MAX_SCAN_BYTES, Needs, PARTICIPANT_COST, RowBase, RowFootprint,
+    SIZE_COLUMN, ScanRead, Schedule, Sending, StepCost, Write, can_grow,
     cost::MAX_COMMIT_COST,
     limits::{MAX_NEW_VAT_COUNT, MAX_PARTICIPANT_COUNT, check_limit},
     scan::OverlaidScan,
@@ -252,6 +252,13 @@ impl Workspace {
         row_costs.chain(self.footprints.iter().map(|(_, footprint)| footprint.get_step_cost())).sum()
     }
 
+    /// Returns the step cost of [`Self::into_footprints`], once each participant has its turn.
+    pub fn compute_attempt_cost(&self) -> usize {
+        let rows = self.iter_row_footprints().filter(|(_, row)| !row.is_empty());
+        let row_costs = rows.map(|(address, row)| row.get_keyed_step_cost(&address.key));
+        row_costs.chain(self.footprints.iter().map(|(_, footprint)| PARTICIPANT_COST + footprint.get_step_cost())).sum()
+    }
+
     fn check_new_vat_count(&self) -> Result<(), Failure> {
         check_limit("new_vat_count", self.new_vat_count + self.needs.vats.len(), MAX_NEW_VAT_COUNT)
     }
@@ -301,18 +308,28 @@ impl Workspace {
 
     /// Like [`Self::into_footprints`], for an execution whose reads need no validation.
     pub fn into_unversioned_footprints(self) -> impl Iterator<Item = (TimelineId, Footprint)> {
-        self.split_by_timeline(false).into_iter()
+        self.split_by_timeline(|_| false).into_iter()
     }
 
     pub fn into_footprints(self) -> Footprints {
-        self.split_by_timeline(true).into_iter().map(|(timeline, footprint)| (timeline, Arc::new(footprint))).collect()
+        self.into_footprints_with(|_| true)
     }
 
-    fn split_by_timeline(mut self, is_versioned: bool) -> Table<TimelineId, Footprint> {
+    /// Like [`Self::into_footprints`], with versions only in the timelines that `is_versioned` selects.
+    pub fn into_footprints_with(self, is_versioned: impl Fn(TimelineId) -> bool) -> Footprints {
+        let mut footprints = Footprints::new();
+        for (timeline, footprint) in self.split_by_timeline(is_versioned) {
+            footprints.insert(timeline, Arc::new(footprint));
+        }
+        footprints
+    }
+
+    fn split_by_timeline(mut self, is_versioned: impl Fn(TimelineId) -> bool) -> Table<TimelineId, Footprint> {
         let mut rows = self.rows.into_sorted();
         rows.retain(|(_, state)| !state.footprint.is_empty());
         for rows in rows.chunk_by_mut(|(first, _), (second, _)| first.timeline == second.timeline) {
             let footprint = self.footprints.get_or_insert(&rows[0].0.timeline);
+            let is_versioned = is_versioned(rows[0].0.timeline);
             let take_row = |(address, state): &mut (RowAddress, RowState)| {
                 (mem::take(&mut address.key), mem::take(state).into_footprint(is_versioned))
             };

@@ -3,9 +3,9 @@
 use std::{sync::Arc, time::Duration};
 
 use vatline_commit::{AttemptId, Conclusion, Descriptor, Initiator, InitiatorStep, Participants, Report};
-use vatline_model::{DeployNumber, TimelineId, admin::call_times::CallPhase};
+use vatline_model::{DeployNumber, Key, Row, RowAddress, TimelineId, admin::call_times::CallPhase};
 
-use super::{Executor, Transaction};
+use super::{Executor, Guessing, Transaction};
 use crate::{
     cells::{Footprint, Footprints, StepCost, compute_timeout_extension},
     context::Context,
@@ -32,6 +32,8 @@ pub(super) struct Attempt {
     /// The participants whose prepares have been sent, each with the route of its latest request.
     routes: Vec<(TimelineId, Option<Route>)>,
     refusals: Vec<(TimelineId, Refusal)>,
+    /// The rows on which a participant has found that a counter would leave its bounds.
+    refused_rows: Vec<(RowAddress, Row)>,
     started_at: Duration,
     timeout_extension: Duration,
 }
@@ -48,6 +50,7 @@ impl Attempt {
             priority: transaction.priority,
             routes: Vec::new(),
             refusals: Vec::new(),
+            refused_rows: Vec::new(),
             started_at: context.host.now.monotonic,
             timeout_extension: Duration::ZERO,
         }
@@ -69,28 +72,40 @@ impl Attempt {
         footprint: Arc<Footprint>,
         part_count: u32,
     ) {
-        let prepare = Prepare {
+        let prepare = self.create_prepare(footprint, part_count);
+        let route = context.services.router.send_request(context.host, timeline, Request::Prepare(prepare), false);
+        self.routes.push((timeline, route));
+    }
+
+    /// Returns the request for the participant that follows those in `routes`.
+    fn create_prepare(&self, footprint: Arc<Footprint>, part_count: u32) -> Prepare {
+        Prepare {
             descriptor: self.descriptor.clone().expect("an attempt with prepares has a descriptor"),
             participant_index: self.routes.len() as u32,
             part_count,
             timeout_extension_ms: self.timeout_extension.as_millis() as u32,
             priority: self.priority,
             footprint,
-        };
-        let route = context.services.router.send_request(context.host, timeline, Request::Prepare(prepare), false);
-        self.routes.push((timeline, route));
+        }
     }
 }
 
 impl Executor {
     /// Sends the prepares, unless a participant on this node would refuse at once. Those of a large attempt follow later.
+    /// See [`Self::submit_footprints`] for `local_freshness`.
     pub(super) fn start_attempt(
         &mut self,
         context: &mut Context,
         transaction: &Transaction,
         footprints: &Footprints,
+        local_freshness: Freshness,
     ) -> Result<(), Vec<(TimelineId, Refusal)>> {
         let (root, priority, cost) = (transaction.get_root(), transaction.priority, footprints.get_step_cost());
+        let is_deferred = footprints.len() == 1 || cost > context.services.settings.max_step_cost;
+        assert!(
+            !is_deferred || local_freshness == Freshness::Unknown,
+            "a later step lacks the versions of an attempt with cost={cost}"
+        );
         if footprints.len() == 1 {
             let attempt = Attempt::new(context, transaction);
             let leader = context.leaders.get_mut(&root).expect("the caller has checked the epoch");
@@ -109,9 +124,19 @@ impl Executor {
             }
         }
         let attempt = self.create_attempt(context, transaction, footprints, cost);
-        footprints
-            .iter()
-            .for_each(|(&timeline, footprint)| attempt.send_prepare(context, timeline, footprint.clone(), 0));
+        for (&timeline, footprint) in footprints {
+            match context.leaders.get_mut(&timeline).filter(|_| local_freshness == Freshness::Current) {
+                Some(leader) => {
+                    leader.prepare_checked_attempt(
+                        context.services,
+                        context.host,
+                        attempt.create_prepare(footprint.clone(), 0),
+                    );
+                    attempt.routes.push((timeline, None));
+                }
+                None => attempt.send_prepare(context, timeline, footprint.clone(), 0),
+            }
+        }
         Ok(())
     }
 
@@ -159,8 +184,15 @@ impl Executor {
         }
     }
 
-    pub(crate) fn handle_refusal(&mut self, id: AttemptId, timeline: TimelineId, refusal: Refusal) {
+    pub(crate) fn handle_refusal(
+        &mut self,
+        id: AttemptId,
+        timeline: TimelineId,
+        refusal: Refusal,
+        rows: Vec<(Key, Row)>,
+    ) {
         if let Some(attempt) = self.attempts.get_mut(&id) {
+            attempt.refused_rows.extend(rows.into_iter().map(|(key, row)| (RowAddress { timeline, key }, row)));
             attempt.refusals.push((timeline, refusal));
         }
     }
@@ -188,7 +220,8 @@ impl Executor {
     /// Removes the attempt, tells its participants, and continues its transaction.
     pub(crate) fn conclude_attempt(&mut self, context: &mut Context, id: AttemptId, conclusion: Conclusion) {
         let Some(attempt) = self.attempts.remove(&id) else { return };
-        let Attempt { descriptor, initiator, owner, refusals, started_at, timeout_extension, .. } = attempt;
+        let Attempt { descriptor, initiator, owner, refusals, refused_rows, started_at, timeout_extension, .. } =
+            attempt;
         self.large_attempts.cancel_receipts(id);
         if let Conclusion::Committed(timestamp) = conclusion {
             context.services.clock.observe(context.host.now, timestamp);
@@ -202,6 +235,15 @@ impl Executor {
         let (age, recovery_timeout) = (context.host.now.monotonic - started_at, context.services.timeouts().recovery);
         if age > timeout_extension && (age > recovery_timeout || !timeout_extension.is_zero()) {
             transaction.expect_call().min_timeout_extension = (timeout_extension * 2).max(recovery_timeout / 4);
+        }
+        let is_wrong_guess =
+            transaction.reads.guessing == Guessing::Used && refusals.len() == 1 && !refused_rows.is_empty();
+        if conclusion == Conclusion::Aborted && is_wrong_guess {
+            // Nothing else has been in its way, so it needs no reservation. On the true rows it will probably fail.
+            self.guesses.record_failure(&transaction.invocation.method);
+            transaction.reads.guessing = Guessing::Ended;
+            transaction.reads.cache.rows.extend(refused_rows);
+            return self.resume(context, transaction);
         }
         self.conclude_transaction(context, transaction, conclusion, refusals);
     }

@@ -304,7 +304,7 @@ impl Executor {
         } else if let Err(failure) = self.admit_commit(context, &mut transaction, commit_bytes) {
             self.refuse(context, transaction, failure);
         } else {
-            self.submit_footprints(context, transaction, verdict, footprints.clone(), Vec::new());
+            self.submit_footprints(context, transaction, verdict, footprints.clone(), Vec::new(), Freshness::Unknown);
         }
         drop_in_background(footprints);
     }

@@ -45,6 +45,8 @@ pub(super) struct Call {
     pub origin: Origin,
     pub claim: Claim,
     pub next_stage: Stage,
+    /// Its latest step has found that its id has no outcome and no prepared attempt.
+    pub is_deduplicated: bool,
     /// Empty unless the caller chose the id. The claim has only its digest.
     pub idempotency_key: String,
     /// The numbers of its session whose results its client has received. They are deleted with its commit or its end.
@@ -72,6 +74,7 @@ impl Call {
             origin,
             claim,
             next_stage: Stage::Deduplicate,
+            is_deduplicated: false,
             idempotency_key: String::new(),
             acknowledged_numbers: Vec::new(),
             is_in_doubt: false,

@@ -47,9 +47,12 @@ impl Executor {
             return self.interrupt(context, transaction);
         }
         let Completion { verdict, mut workspace, freshness } = completion;
+        if freshness == Freshness::Current && transaction.has_used_id(context) {
+            return self.resume(context, transaction);
+        }
         let (call, invocation) = (transaction.as_call().expect("a query does not commit"), &transaction.invocation);
         let (claim, key) = (call.claim, &call.idempotency_key);
-        // The row of a result is also the lock on its id, which a call needs only if it has waited since its deduplication.
+        // The row of a result is also the lock on its id, which a commit in this step does not need.
         if freshness == Freshness::Current
             && claim.needs_no_result_row(invocation, &verdict)
             && workspace.is_confined_to(root)
@@ -63,7 +66,13 @@ impl Executor {
             return self.commit_in_root(context, transaction, verdict, footprint, freshness);
         }
         let inputs = workspace.list_inputs();
-        self.submit_footprints(context, transaction, verdict, workspace.into_footprints(), inputs);
+        // The leaders of this node vote in this step, unless they must load rows first or take the footprint in parts.
+        let is_immediate = !context.host.timelines.is_store_cold()
+            && workspace.compute_attempt_cost() <= context.services.settings.max_step_cost;
+        let freshness = if is_immediate { freshness } else { Freshness::Unknown };
+        let is_versioned = |timeline| freshness == Freshness::Unknown || !context.leaders.contains_key(&timeline);
+        let footprints = workspace.into_footprints_with(is_versioned);
+        self.submit_footprints(context, transaction, verdict, footprints, inputs, freshness);
     }
 
     /// The root must be in the transaction's epoch.
@@ -101,6 +110,8 @@ impl Executor {
     }
 
     /// Starts a commit that takes more than one step. The root must be in the transaction's epoch.
+    ///
+    /// If `local_freshness` is current, the footprints in this node's timelines have no versions, and no later step may validate them.
     pub(super) fn submit_footprints(
         &mut self,
         context: &mut Context,
@@ -108,6 +119,7 @@ impl Executor {
         verdict: Verdict,
         footprints: Footprints,
         inputs: Vec<(RowAddress, Row)>,
+        local_freshness: Freshness,
     ) {
         if transaction.has_replaced_token(&context.services.token_keys) {
             return self.interrupt(context, transaction);
@@ -128,7 +140,7 @@ impl Executor {
                 let timelines = footprints.keys().copied();
                 let Some(mut transaction) = self.acquire_leaders(context, transaction, timelines) else { return };
                 transaction.expect_call().stream_history.last_submission = None;
-                match self.start_attempt(context, &transaction, &footprints) {
+                match self.start_attempt(context, &transaction, &footprints, local_freshness) {
                     Ok(()) => self.suspend(context, transaction, Phase::Committing { verdict, footprints }),
                     Err(refusals) => self.retry_commit(context, transaction, verdict, &footprints, refusals),
                 }

@@ -5,15 +5,26 @@ use std::sync::Arc;
 use bytes::Bytes;
 use vatline_model::{ENCODED_UNDEFINED, ErrorCode, Failure, InvocationKind, client::ResponseBody};
 
-use super::{Executor, Transaction, answers::Durability};
+use super::{Call, Executor, Transaction, answers::Durability};
 use crate::{
     cells::{Footprint, RowBase, RowFootprint},
     channel::ChannelId,
     claim::{Claim, Retention, is_same_request},
     context::Context,
-    leader::Freshness,
     outcomes::{OutcomeId, Outcomes},
 };
+
+impl Transaction {
+    /// Returns true if a call that has not been deduplicated in this step must be. The root must be in its epoch.
+    pub(super) fn has_used_id(&self, context: &mut Context) -> bool {
+        // The execution of a handler reads the position of its channel.
+        let Some(Call { claim: Claim::Outcome { id, .. }, is_deduplicated: false, .. }) = self.as_call() else {
+            return false;
+        };
+        let leader = &context.leaders[&self.get_root()];
+        leader.open_outcomes(context.host).find_outcome(id).is_some() || leader.is_prepared(&id.get_result_key())
+    }
+}
 
 impl Executor {
     /// The root must be in the epoch of `call`.
@@ -43,7 +54,7 @@ impl Executor {
             return self.reserve(context, call, &[(root, Arc::new(Footprint { rows, ..Footprint::default() }))].into());
         }
         if let Some(call) = self.continue_pending_work(context, call) {
-            self.execute_call(context, call, claim, Freshness::Current);
+            self.execute_call(context, call, claim);
         }
     }
 }

@@ -19,20 +19,13 @@ fn find_target_row(context: &mut Context, call: &Transaction) -> Option<Row> {
 }
 
 impl Executor {
-    /// `freshness` is that of its deduplication. Unless it is current, a commit in the root alone checks the id again.
-    pub(super) fn execute_call(
-        &mut self,
-        context: &mut Context,
-        call: Box<Transaction>,
-        claim: Claim,
-        freshness: Freshness,
-    ) {
+    pub(super) fn execute_call(&mut self, context: &mut Context, call: Box<Transaction>, claim: Claim) {
         // Its entry cannot be withdrawn if a deploy has returned before it began.
         let has_lease = context.host.timelines.has_deploy_lease(call.get_root(), call.started_at);
         let Some(mut call) = self.check_execution(context, call, has_lease) else { return };
         if let Some(commit) = call.expect_call().pending_commit.take() {
             let (verdict, footprints) = *commit;
-            return self.submit_footprints(context, call, verdict, footprints, Vec::new());
+            return self.submit_footprints(context, call, verdict, footprints, Vec::new(), Freshness::Unknown);
         }
         let Some(call) = self.start_execution(context, call) else { return };
         if call.lane == Lane::Background {
@@ -45,7 +38,7 @@ impl Executor {
             call.reads.has_planned_fetch = true;
             self.fetch(context, call, needs)
         } else {
-            self.execute_on_latest_rows(context, call, claim, freshness)
+            self.execute_on_latest_rows(context, call, claim)
         }
     }
 
@@ -120,15 +113,9 @@ impl Executor {
         self.handle_execution(context, transaction, execution, workspace, Freshness::Unknown);
     }
 
-    fn execute_on_latest_rows(
-        &mut self,
-        context: &mut Context,
-        mut call: Box<Transaction>,
-        claim: Claim,
-        freshness: Freshness,
-    ) {
+    fn execute_on_latest_rows(&mut self, context: &mut Context, mut call: Box<Transaction>, claim: Claim) {
         let Transaction { invocation, reads: Reads { cache, pinned_rows, guessing, loads, .. }, .. } = &mut *call;
-        let freshness = if pinned_rows.is_empty() { freshness } else { Freshness::Unknown };
+        let freshness = if pinned_rows.is_empty() { Freshness::Current } else { Freshness::Unknown };
         let (mut sequencer, busy_time) = (None, context.host.engine.get_busy_time());
         context.services.counters.executions_total += 1;
         let root_object = context.host.placement.get_root_object();
@@ -161,7 +148,7 @@ impl Executor {
             let Some(missing) = missing.filter(|missing| missing.is_empty() || can_fetch) else {
                 self.guesses.record_failure(&call.invocation.method);
                 call.reads.guessing = Guessing::Ended;
-                return self.execute_call(context, call, claim, freshness);
+                return self.execute_call(context, call, claim);
             };
             if missing.is_empty() {
                 call.reads.guessing = Guessing::Used;
@@ -174,7 +161,11 @@ impl Executor {
                 execution = Execution::Incomplete;
             }
         } else if !workspace.remote_objects.is_empty() && execution != Execution::Incomplete {
-            self.guesses.record_fetches(&call.invocation.method, &workspace, &call.reads.cache);
+            self.guesses.record_fetches(&call.invocation.method);
+            // The rows of a failure, such as an empty account, would make the next calls fail on their guesses.
+            if matches!(execution, Execution::Returned(_)) {
+                self.guesses.record_samples(&workspace, &call.reads.cache);
+            }
         }
         if execution == Execution::Incomplete && call.can_join_stream() {
             let Some(admitted) = self.prepare_stream(context, call, &workspace, sequencer) else { return };

@@ -73,12 +73,16 @@ impl Guesses {
         self.samples.get(&class).filter(|_| !is_skipped).map(|sample| sample.row.clone())
     }
 
-    /// Learns from a complete execution of `method` on `fetched` rows.
-    pub fn record_fetches(&mut self, method: &str, workspace: &Workspace, fetched: &Fetched) {
+    /// Follows a complete execution of `method` without guesses.
+    pub fn record_fetches(&mut self, method: &str) {
         self.backoffs
             .get_mut(method)
             .into_iter()
             .for_each(|backoff| backoff.skip_count = backoff.skip_count.saturating_sub(1));
+    }
+
+    /// Learns from a successful execution on `fetched` rows.
+    pub fn record_samples(&mut self, workspace: &Workspace, fetched: &Fetched) {
         for (address, class) in &workspace.remote_objects {
             if let Some(row) =
                 fetched.rows.get(address).filter(|row| (1..=MAX_SAMPLE_BYTES).contains(&row.get_byte_count()))

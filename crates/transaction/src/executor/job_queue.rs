@@ -80,6 +80,9 @@ impl Executor {
 
     fn start_queued_jobs(&mut self, context: &mut Context) {
         let thread_count = context.services.settings.background_thread_count;
+        if !self.jobs.has_queued_job() && self.jobs.running.len() < thread_count {
+            return self.jobs.queued.end_backlog();
+        }
         while self.jobs.running.len() < thread_count {
             let JobQueue { queued, queued_bytes, running } = &mut self.jobs;
             let can_drain = running.is_empty() && queued_bytes.must_drain(&context.services.settings.memory);

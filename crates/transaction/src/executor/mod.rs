@@ -164,6 +164,10 @@ impl Executor {
         self.send_queued_fetches(context);
     }
 
+    pub fn has_queued_turn(&self) -> bool {
+        self.turns.has_ready_entry()
+    }
+
     pub fn has_ready_work(&self) -> bool {
         self.turns.has_ready_entry() || self.has_resumed_turn()
     }

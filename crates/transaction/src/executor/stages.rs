@@ -22,7 +22,7 @@ pub(super) enum Stage {
     /// It is new, or anything can have happened to its id.
     #[default]
     Deduplicate,
-    /// It has only waited for rows. Its commit is refused if its id has got an outcome meanwhile.
+    /// It has only waited for rows. Its commit looks at its id again.
     Execute,
 }
 
@@ -49,6 +49,7 @@ impl Executor {
     pub(super) fn advance(&mut self, context: &mut Context, mut transaction: Box<Transaction>) {
         let Kind::Call(call) = &mut transaction.kind else { return self.advance_query(context, transaction) };
         let (stage, claim) = (std::mem::take(&mut call.next_stage), call.claim);
+        call.is_deduplicated = stage == Stage::Deduplicate;
         if context.host.timelines.is_store_cold() && transaction.probe_claim(context) {
             return self.wait_for_rows(context, transaction);
         }
@@ -60,7 +61,7 @@ impl Executor {
             Stage::Execute if transaction.has_replaced_token(&context.services.token_keys) => {
                 self.interrupt(context, transaction)
             }
-            Stage::Execute => self.execute_call(context, transaction, claim, Freshness::Unknown),
+            Stage::Execute => self.execute_call(context, transaction, claim),
         }
     }
 

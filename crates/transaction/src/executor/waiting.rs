@@ -75,7 +75,9 @@ impl Executor {
                 self.handle_part_receipt(context, attempt, (timeline, index))
             }
             Reply::Concluded { attempt, conclusion } => self.conclude_attempt(context, attempt, conclusion),
-            Reply::Refusal { attempt, timeline, refusal } => self.handle_refusal(attempt, timeline, refusal),
+            Reply::Refusal { attempt, timeline, refusal, rows } => {
+                self.handle_refusal(attempt, timeline, refusal, rows)
+            }
             Reply::BranchPrepared { attempt, timeline, reply } => {
                 self.handle_branch_vote(context, attempt, timeline, reply)
             }

@@ -273,7 +273,9 @@ impl Leader {
         if validation.prepare.is_some() {
             return self.vote_aborted(services, host, attempt, refusal);
         }
-        services.router.reply(attempt.executor, Reply::Refusal { attempt, timeline: self.timeline, refusal });
+        services
+            .router
+            .reply(attempt.executor, Reply::Refusal { attempt, timeline: self.timeline, refusal, rows: Vec::new() });
         services.router.reply(attempt.executor, Reply::Concluded { attempt, conclusion: Conclusion::Aborted });
     }
 

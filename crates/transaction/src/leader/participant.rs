@@ -6,7 +6,9 @@ use serde::{Deserialize, Serialize};
 use vatline_commit::{
     Acceptor, Admission, AttemptId, CommitMessage, Decision, Effect, Gate, Outgoing, PreparedVote, Report,
 };
-use vatline_model::{Key, KeySpace, Now, Row, TimelineId, Timestamp, Urgency, admin::transaction::PreparedAttempt};
+use vatline_model::{
+    Key, KeySpace, Now, Row, TimelineId, Timestamp, Urgency, admin::transaction::PreparedAttempt, decode_counter,
+};
 
 use super::{
     Freshness, Gated, Leader,
@@ -25,6 +27,8 @@ use crate::{
     wire::{Prepare, Refusal, Reply},
 };
 
+/// Bounds the rows in a refusal.
+const MAX_RETURNED_BYTES: usize = 4096;
 /// Follows the id in the keys of a [`PreparedRecord`] and of its [`Acceptor`].
 pub(super) const ATTEMPT_TAG: u8 = 8;
 /// The same for a [`vatline_commit::Record`].
@@ -91,20 +95,61 @@ impl Leader {
         if prepare.part_count > 0 {
             return self.handle_large_prepare(services, host, prepare);
         }
+        if !self.admit_prepare(services, host, attempt) {
+            return;
+        }
+        match self.check_attempt(services, host, &prepare.footprint, prepare.priority, Freshness::Unknown) {
+            Ok(()) => self.lock_and_vote(services, host, prepare),
+            Err(refusal) => {
+                let rows = self.list_exhausted_rows(host, &prepare.footprint, &refusal).unwrap_or_default();
+                self.refuse_attempt(services, host, attempt, refusal, rows)
+            }
+        }
+    }
+
+    /// Like [`Self::handle_prepare`], for a footprint that has been executed on this leader's rows and has passed
+    /// [`Self::check_attempt`], both in this step.
+    pub fn prepare_checked_attempt(&mut self, services: &mut Services, host: &mut Host, prepare: Prepare) {
+        services.record_own_prepare(host, self.timeline);
+        if self.admit_prepare(services, host, prepare.descriptor.id) {
+            self.lock_and_vote(services, host, prepare);
+        }
+    }
+
+    /// Returns true if `attempt` is new, and otherwise answers it.
+    fn admit_prepare(&mut self, services: &mut Services, host: &mut Host, attempt: AttemptId) -> bool {
         let mut effects = Vec::new();
         host.timelines.close_full_entry(self.timeline);
         self.raise_horizon(services, host);
-        if self.manager.admit_prepare(attempt, &mut effects) == Admission::Answered {
-            return self.execute_effects(services, host, effects);
-        }
-        if let Err(refusal) =
-            self.check_attempt(services, host, &prepare.footprint, prepare.priority, Freshness::Unknown)
-        {
-            return self.vote_aborted(services, host, attempt, refusal);
-        }
+        let admission = self.manager.admit_prepare(attempt, &mut effects);
+        self.execute_effects(services, host, effects);
+        admission == Admission::New
+    }
+
+    fn lock_and_vote(&mut self, services: &mut Services, host: &mut Host, prepare: Prepare) {
         let timestamp = services.clock.tick(host.now);
-        self.locks.insert_prepared(attempt, timestamp, prepare.footprint.clone(), host.now.monotonic);
+        self.locks.insert_prepared(prepare.descriptor.id, timestamp, prepare.footprint.clone(), host.now.monotonic);
         self.vote_prepared(services, host, prepare, timestamp);
+    }
+
+    /// Returns the rows that `refusal` names, if each has a counter that `footprint` alone would take out of its bounds.
+    fn list_exhausted_rows(
+        &self,
+        host: &mut Host,
+        footprint: &Footprint,
+        refusal: &Refusal,
+    ) -> Option<Vec<(Key, Row)>> {
+        let Refusal::Conflict(refused_rows) = refusal else { return None };
+        let read_row = |(key, is_hot): &(Key, bool)| {
+            let row = (!is_hot).then(|| host.timelines.read_row(self.timeline, key))?;
+            let is_exhausted = footprint.get_row(key)?.iter_additions().any(|(column, addition)| {
+                let value = decode_counter(row.get_column(column));
+                !addition.fits(value, value)
+            });
+            (is_exhausted && refused_rows.len() * row.get_byte_count() <= MAX_RETURNED_BYTES)
+                .then(|| (key.clone(), row))
+        };
+        refused_rows.iter().map(read_row).collect()
     }
 
     /// The attempt has just been admitted and validated, and holds its locks.
@@ -137,9 +182,21 @@ impl Leader {
         attempt: AttemptId,
         refusal: Refusal,
     ) {
-        services.router.reply(attempt.executor, Reply::Refusal { attempt, timeline: self.timeline, refusal });
-        let mut effects = Vec::new();
-        self.manager.vote_aborted(attempt, &mut effects);
+        self.refuse_attempt(services, host, attempt, refusal, Vec::new());
+    }
+
+    /// With `rows`, the executor needs no reservation, and so does not wait for the conflicts of other participants.
+    fn refuse_attempt(
+        &mut self,
+        services: &mut Services,
+        host: &mut Host,
+        attempt: AttemptId,
+        refusal: Refusal,
+        rows: Vec<(Key, Row)>,
+    ) {
+        let (gate, mut effects) = (if rows.is_empty() { Gate::Commit } else { Gate::Open }, Vec::new());
+        services.router.reply(attempt.executor, Reply::Refusal { attempt, timeline: self.timeline, refusal, rows });
+        self.manager.vote_aborted(attempt, gate, &mut effects);
         self.execute_effects(services, host, effects);
     }
 
