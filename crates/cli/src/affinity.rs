@@ -1,13 +1,11 @@
-//! Gives each shard of a busy node a core of its own, on a machine that several nodes share.
+//! Gives each shard of a busy node cores of its own.
 //!
 //! Linux often wakes a thread on a core that is in use, although another is idle. The thread that loses then waits for
 //! a scheduler tick, and every batch of a hot row waits for it. See `journal/decisions/performance/efficiency.md`.
 //!
-//! The last quarter of the allowed cores is never reserved, and runs the disk threads of the nodes that hold a
-//! reservation. A reservation is a name in the abstract socket namespace, so it is exclusive among all local nodes and
-//! ends with its process. A node that is not busy holds none.
+//! The first quarter of the allowed cores runs the disk threads. A node that is not busy uses any core for any thread.
 //!
-//! On those cores a log sync would wait several times for the time slice of a checkpoint to end. A thread with a
+//! On the shared cores a log sync would wait several times for the time slice of a checkpoint to end. A thread with a
 //! shorter slice preempts it, since Linux 6.12.
 
 use std::{
@@ -27,66 +25,108 @@ use rustix::{
 use vatline_server::get_process_cpu_seconds;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
-/// The fractions of a core at which a reservation begins and ends.
-const MIN_RESERVING_UTILIZATION: f64 = 0.6;
-const MIN_KEEPING_UTILIZATION: f64 = 0.3;
-/// A reservation ends after this many consecutive polls with a low utilization.
+/// An assignment ends after this many consecutive polls with less than half of the utilization at which it begins.
 const IDLE_POLL_COUNT: u32 = 6;
 /// The shortest that Linux allows.
 const LOG_TIME_SLICE: Duration = Duration::from_micros(100);
 const LOG_THREAD: &str = "log-sync";
 const SHARED_CORE_THREADS: [&str; 5] = [LOG_THREAD, "log-maintenance", "checkpoint", "compaction", "heap"];
 
+/// How a node gets its cores.
+#[derive(Clone, Copy)]
+pub enum CorePolicy {
+    /// Each shard takes one core that no other local node has. A reservation is a name in the abstract socket namespace, so
+    /// it is exclusive among those nodes and ends with its process.
+    Reserve,
+    /// The shards and the sockets' thread divide all cores. So nodes that cannot see each other, as in containers that share a
+    /// large machine, still load its cores evenly. See `journal/decisions/performance/queues-per-hop.md`.
+    Divide,
+}
+
 struct Reservation {
     core: usize,
     _socket: UnixDatagram,
 }
 
-/// Returns the allowed cores, and the number of them that can be reserved.
+struct Assignment {
+    /// The cores of each shard, and then those of the sockets' thread, if it has its own.
+    groups: Vec<Vec<usize>>,
+    _reservations: Vec<Reservation>,
+}
+
+impl CorePolicy {
+    /// Returns the CPU time per second and shard from which a node is busy.
+    fn get_min_utilization(self) -> f64 {
+        match self {
+            Self::Reserve => 0.6,
+            Self::Divide => 0.4,
+        }
+    }
+
+    /// Returns `None` if there are too few free `cores`.
+    fn assign_cores(self, cores: &[usize], shard_count: usize) -> Option<Assignment> {
+        match self {
+            Self::Reserve => {
+                let reservations: Vec<_> =
+                    (0..shard_count).map(|_| reserve_core("vatline-core", cores)).collect::<Option<_>>()?;
+                let groups = reservations.iter().map(|reservation| vec![reservation.core]).collect();
+                Some(Assignment { groups, _reservations: reservations })
+            }
+            Self::Divide => {
+                let group_count = shard_count + 1;
+                let get_bound = |index: usize| index * cores.len() / group_count;
+                let groups = (0..group_count).map(|index| cores[get_bound(index)..get_bound(index + 1)].to_vec());
+                (cores.len() >= group_count).then(|| Assignment { groups: groups.collect(), _reservations: Vec::new() })
+            }
+        }
+    }
+}
+
+/// Returns the allowed cores, and the number of them that are left to the disk threads.
 fn list_cores() -> io::Result<(Vec<usize>, usize)> {
     let allowed = sched_getaffinity(None)?;
     let cores: Vec<_> = (0..CpuSet::MAX_CPU).filter(|&core| allowed.is_set(core)).collect();
-    let reservable_count = cores.len() - cores.len().div_ceil(4).max(2).min(cores.len());
-    Ok((cores, reservable_count))
+    let shared_count = cores.len().div_ceil(4).max(2).min(cores.len());
+    Ok((cores, shared_count))
 }
 
 /// Returns true if each of `node_count` nodes that this process starts can reserve a core.
 pub fn has_core_per_node(node_count: usize) -> bool {
-    node_count > 1 && list_cores().is_ok_and(|(_, reservable_count)| node_count <= reservable_count)
+    node_count > 1 && list_cores().is_ok_and(|(cores, shared_count)| node_count <= cores.len() - shared_count)
 }
 
-pub fn start_affinity_manager(shard_count: u8) -> io::Result<()> {
-    let (cores, reservable_count) = list_cores()?;
+pub fn start_affinity_manager(policy: CorePolicy, shard_count: u8) -> io::Result<()> {
+    let (cores, shared_count) = list_cores()?;
     thread::Builder::new()
         .name("affinity".into())
-        .spawn(move || manage_affinity(&cores, reservable_count, shard_count))
+        .spawn(move || manage_affinity(policy, &cores, shared_count, shard_count.into()))
         .map(drop)
 }
 
-fn manage_affinity(cores: &[usize], reservable_count: usize, shard_count: u8) {
-    let (reservable_cores, shared_cores) = cores.split_at(reservable_count);
-    let (mut reservation, mut last_cpu_seconds, mut idle_poll_count) = (None, 0.0, 0);
+fn manage_affinity(policy: CorePolicy, cores: &[usize], shared_count: usize, shard_count: usize) {
+    let (shared_cores, assignable_cores) = cores.split_at(shared_count);
+    let (mut assignment, mut last_cpu_seconds, mut idle_poll_count) = (None, 0.0, 0);
     loop {
         thread::sleep(POLL_INTERVAL);
         let cpu_seconds = get_process_cpu_seconds();
-        let utilization = (cpu_seconds - last_cpu_seconds) / POLL_INTERVAL.as_secs_f64() / f64::from(shard_count);
+        let utilization = (cpu_seconds - last_cpu_seconds) / POLL_INTERVAL.as_secs_f64() / shard_count as f64;
         last_cpu_seconds = cpu_seconds;
-        idle_poll_count =
-            if utilization < MIN_KEEPING_UTILIZATION { IDLE_POLL_COUNT.min(idle_poll_count + 1) } else { 0 };
-        if reservation.is_none() && utilization >= MIN_RESERVING_UTILIZATION {
-            reservation =
-                (0..shard_count).map(|_| reserve_core("vatline-core", reservable_cores)).collect::<Option<Vec<_>>>();
+        let is_idle = utilization < policy.get_min_utilization() / 2.0;
+        idle_poll_count = if is_idle { IDLE_POLL_COUNT.min(idle_poll_count + 1) } else { 0 };
+        if assignment.is_none() && utilization >= policy.get_min_utilization() {
+            assignment = policy.assign_cores(assignable_cores, shard_count);
         }
         // It is repeated, because a thread that the protocol thread starts inherits its core.
-        let result = if reservation.take_if(|_| idle_poll_count == IDLE_POLL_COUNT).is_some() {
+        let result = if assignment.take_if(|_| idle_poll_count == IDLE_POLL_COUNT).is_some() {
             schedule_threads(Duration::ZERO, |_| cores)
-        } else if let Some(reservations) = &reservation {
-            let find_reservation = |name: &str| match name {
-                "protocol" if shard_count == 1 => reservations.first(),
-                _ => reservations.get(name.strip_prefix("shard-")?.parse::<usize>().ok()?),
+        } else if let Some(Assignment { groups, .. }) = &assignment {
+            let find_group = |name: &str| match name {
+                "protocol" if shard_count == 1 => groups.first(),
+                "protocol" => groups.get(shard_count),
+                _ => groups[..shard_count].get(name.strip_prefix("shard-")?.parse::<usize>().ok()?),
             };
-            schedule_threads(LOG_TIME_SLICE, |name| match find_reservation(name) {
-                Some(Reservation { core, .. }) => std::slice::from_ref(core),
+            schedule_threads(LOG_TIME_SLICE, |name| match find_group(name) {
+                Some(group) => group,
                 _ if SHARED_CORE_THREADS.contains(&name) => shared_cores,
                 _ => cores,
             })
@@ -148,6 +188,14 @@ fn set_time_slice(thread_id: Pid, time_slice: Duration) -> io::Result<()> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn shards_and_the_sockets_thread_divide_all_cores_or_none() {
+        let divide_cores =
+            |cores: &[usize]| CorePolicy::Divide.assign_cores(cores, 2).map(|assignment| assignment.groups);
+        assert_eq!(divide_cores(&[2, 3, 4, 6, 7]), Some(vec![vec![2], vec![3, 4], vec![6, 7]]));
+        assert_eq!(divide_cores(&[2, 3]), None);
+    }
 
     #[test]
     fn core_is_reserved_once_until_its_reservation_is_dropped() {

@@ -337,7 +337,7 @@ impl Config {
     }
 
     /// Returns the number of members on this machine, including this one.
-    pub(crate) fn count_local_nodes(&self) -> usize {
+    pub fn count_local_nodes(&self) -> usize {
         let is_loopback = |address: &Address| address.get_default_listen_address().ip().is_loopback();
         let is_local = |address: Address| address.host() == self.address.host() || is_loopback(&address);
         // The start reports an unreadable file.

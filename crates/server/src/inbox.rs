@@ -79,6 +79,10 @@ impl<T> Inbox<T> {
         state.is_waiting
     }
 
+    pub fn has_inputs(&self) -> bool {
+        !self.lock_state().inputs.is_empty()
+    }
+
     pub fn take_inputs(&self, inputs: &mut Vec<T>) {
         let mut state = self.lock_state();
         state.is_waiting = false;

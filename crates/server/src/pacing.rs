@@ -7,6 +7,7 @@
 //!   the queue. It flushes at an interval that grows with the age of the backlog.
 //! - Without a backlog it flushes at once, and then pauses for the shortest time that keeps its utilization at the
 //!   target. So a node with little load never waits, and only a nearly saturated one takes the longest pauses.
+//! - The pause of a shard's own thread ends with a log sync, for which replies wait.
 
 use std::time::{Duration, Instant};
 
@@ -89,12 +90,12 @@ impl Pacer {
         }
     }
 
-    /// Ends the iteration, and sleeps if the loop is busy.
-    pub fn pause_thread(&mut self) {
+    /// Ends the iteration, and calls `sleep` if the loop is busy. That may return early.
+    pub fn pause_thread(&mut self, sleep: impl FnOnce(Duration)) {
         let now = Instant::now();
         let pause = self.end_iteration(now);
         if !pause.is_zero() {
-            std::thread::sleep(pause);
+            sleep(pause);
             self.paused_time += now.elapsed();
         }
     }

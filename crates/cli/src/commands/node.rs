@@ -60,10 +60,15 @@ pub struct Arguments {
     #[arg(long = "reserve-core")]
     // See `journal/decisions/performance/efficiency.md`.
     is_reserving_core: bool,
+    /// Leave the choice of cores to the operating system.
+    ///
+    /// Otherwise a busy node that has several shards and is the only member on its machine gives each shard its own cores.
+    #[arg(long = "share-cores", conflicts_with = "is_reserving_core")]
+    is_sharing_cores: bool,
 }
 
 pub fn run(
-    Arguments { command, config, data_directory, shard_count, is_check, is_reserving_core }: Arguments,
+    Arguments { command, config, data_directory, shard_count, is_check, is_reserving_core, is_sharing_cores }: Arguments,
 ) -> anyhow::Result<()> {
     match command {
         Some(Command::Membership(command)) => return crate::block_on(node_membership::run(command)),
@@ -84,9 +89,15 @@ pub fn run(
     let memory = crate::heap::start_heap_manager(config.get_memory_limit_bytes())?;
     start_worker_thread()?;
     tracing::info!(memory_limit_bytes = memory.get_limit_bytes(), shard_count, "starting");
-    if is_reserving_core {
+    if is_reserving_core || (!is_sharing_cores && shard_count > 1 && config.count_local_nodes() == 1) {
         #[cfg(target_os = "linux")]
-        crate::affinity::start_affinity_manager(shard_count)?;
+        {
+            use crate::affinity::{CorePolicy, start_affinity_manager};
+            start_affinity_manager(
+                if is_reserving_core { CorePolicy::Reserve } else { CorePolicy::Divide },
+                shard_count,
+            )?;
+        }
     }
 
     // Registered first, so that a signal during recovery is not lost.

@@ -1,12 +1,14 @@
 //! Merges the requests for a saturated node into fewer packets.
 //!
 //! A packet costs a small machine more than the calls in it. The sign of saturation is the time that packets wait at the node,
-//! which the link measures. Writes are limited to one per multiple of that time, so a node without a queue delays nothing.
+//! which the link measures. A loaded network adds a few milliseconds to that time too, so only a longer one causes long intervals
+//! between writes. See `journal/decisions/performance/queues-per-hop.md`.
 
 use std::time::{Duration, Instant};
 
-/// The interval between writes, divided by the queueing delay.
-const INTERVAL_FACTOR: u32 = 3;
+/// The interval between writes is half of the queueing delay, or [`EXCESS_FACTOR`] times its excess over this, if that is more.
+const SATURATION_DELAY: Duration = Duration::from_millis(4);
+const EXCESS_FACTOR: u32 = 4;
 const MAX_INTERVAL: Duration = Duration::from_millis(16);
 /// After a pause, this many writes more may follow each other at once. On a quiet connection, waiting would merge nothing.
 const BURST_WRITE_COUNT: u32 = 4;
@@ -27,7 +29,8 @@ impl WritePacer {
     }
 
     pub fn record_write(&mut self, now: Instant, queueing_delay: Duration) {
-        self.interval = MAX_INTERVAL.min(queueing_delay * INTERVAL_FACTOR);
+        let excess = queueing_delay.saturating_sub(SATURATION_DELAY);
+        self.interval = (queueing_delay / 2).max(excess * EXCESS_FACTOR).min(MAX_INTERVAL);
         let start = self.full_at.unwrap_or(now).clamp(now, now + self.interval * BURST_WRITE_COUNT);
         self.full_at = Some(start + self.interval);
     }
@@ -58,7 +61,7 @@ mod tests {
 
     #[test]
     fn only_frequent_writes_to_a_node_with_a_queue_wait() {
-        assert_eq!([count_writes(1, 0), count_writes(16, 500)], [1000, 1000]);
-        assert_eq!([count_writes(1, 2), count_writes(1, 500)], [171, 67]);
+        assert_eq!([count_writes(1, 0), count_writes(1, 2), count_writes(16, 500)], [1000; 3]);
+        assert_eq!([count_writes(1, 6), count_writes(1, 500)], [129, 67]);
     }
 }

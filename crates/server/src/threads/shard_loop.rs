@@ -143,7 +143,11 @@ impl ShardLoop {
             }
             self.handle_requests(shard, &mut requests);
             shard.run_iteration(&mut pacer, self)?;
-            pacer.pause_thread();
+            pacer.pause_thread(|pause| {
+                if shard.prepare_to_pause() {
+                    thread::park_timeout(pause);
+                }
+            });
             let timeout = if requests.is_empty() {
                 shard.prepare_to_wait()
             } else if self.can_handle_request() {
