@@ -532,6 +532,7 @@ impl Transactions {
                     witness.inquire_attempt(&mut self.services, host, attempt);
                 }
             }
+            Timer::SendAppliedReports => self.services.send_applied_reports(host),
             Timer::ExpireResults => self.expire_results(host),
         }
     }

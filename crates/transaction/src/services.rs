@@ -20,6 +20,7 @@ use crate::{
     read_order::KnownClocks,
     router::Router,
     store_reads::ReadWaiters,
+    stream::AppliedReports,
     timeouts::Timeouts,
     timers::{Timer, Timers},
 };
@@ -50,6 +51,7 @@ pub(crate) struct Services {
     pub seal_id: Option<SealId>,
     pub token_keys: TokenKeys,
     pub fetch_backlog: FetchBacklog,
+    pub applied_reports: AppliedReports,
     pub read_waiters: ReadWaiters,
     pub read_registry: ReadRegistry,
     /// The executions of live queries that have ended, with their answers.
@@ -82,6 +84,7 @@ impl Services {
             seal_id: None,
             token_keys: TokenKeys::default(),
             fetch_backlog: FetchBacklog::default(),
+            applied_reports: AppliedReports::new(),
             read_waiters: ReadWaiters::default(),
             read_registry: ReadRegistry::default(),
             live_results: Vec::new(),

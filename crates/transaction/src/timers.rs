@@ -18,6 +18,7 @@ pub(crate) enum Timer {
     Leader { timeline: TimelineId, epoch: Epoch, timer: LeaderTimer },
     ExpireResults,
     RetainHistory,
+    SendAppliedReports,
     InquireWitnessed { epoch: Epoch, attempt: AttemptId },
     Sequencer { timeline: TimelineId, epoch: Epoch },
     Mirror { timeline: TimelineId, epoch: Epoch },

@@ -5,7 +5,10 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use vatline_commit::{
     AttemptId, CommitMessage, Conclusion, Descriptor, Process, Report, legacy,
-    stream::{LearnerMessage, MirrorId, MirrorMessage, ParticipantMessage, SequencerMessage, Stream, WitnessMessage},
+    stream::{
+        LearnerMessage, MirrorId, MirrorMessage, ParticipantMessage, SequencerMessage, Slot, Stream, StreamId,
+        WitnessMessage,
+    },
 };
 use vatline_model::{Condition, Key, LeaderStatus, Message, NodeId, Row, RowAddress, Scan, TimelineId, Timestamp};
 
@@ -18,7 +21,7 @@ use crate::{
     read_order::{Validation, ValidationRequest},
     relay::Packet,
     snapshot::{SnapshotRequest, Validity},
-    stream::{BranchReply, BranchRequest, Submission},
+    stream::{BranchReply, BranchRequest, EncodedSubmission, Submission},
 };
 
 /// A larger reply would delay the other messages of a relay.
@@ -110,12 +113,19 @@ pub(crate) enum SequencerRequest {
     /// A row of the timeline has become hot.
     Open,
     Submit(Arc<Submission>),
+    /// From a root other than the sequencer.
+    SubmitEncoded(EncodedSubmission),
     /// Answers [`MirrorRequest::Invite`].
     OfferMirror {
         mirror: MirrorId,
         search_start: Timestamp,
     },
     Protocol(SequencerMessage),
+    /// The participant and the slot of several [`SequencerMessage::Applied`].
+    Applied {
+        stream: StreamId,
+        reports: Vec<(TimelineId, Slot)>,
+    },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

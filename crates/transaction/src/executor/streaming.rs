@@ -198,7 +198,7 @@ impl Executor {
                 Some((key.clone(), footprint.get_row(key)?.project(row)))
             };
             let snapshot = BranchSnapshot { rows: copies.filter_map(project).collect(), ..BranchSnapshot::default() };
-            PreparedBranch { timeline, footprint: footprint.clone(), snapshot }
+            PreparedBranch { timeline, footprint: footprint.clone().into(), snapshot }
         };
         let branches: Vec<_> =
             footprints.iter().filter(|(timeline, _)| **timeline != sequencer).map(create_branch).collect();
@@ -212,7 +212,7 @@ impl Executor {
         let is_joint = hot_rows.iter().any(|address| address.timeline != hot_rows[0].timeline);
         let mut routes = Vec::with_capacity(footprints.len());
         for &PreparedBranch { timeline, ref footprint, .. } in &branches {
-            let (stream, footprint) = (stream.clone(), footprint.clone());
+            let (stream, footprint) = (stream.clone(), footprint.get_shared().clone());
             let request = Request::PrepareBranch(BranchRequest {
                 attempt,
                 stream,
@@ -286,7 +286,7 @@ impl Executor {
         let branches = &mut Arc::make_mut(&mut streamed.submission).branches;
         let branch = branches.iter_mut().find(|branch| branch.timeline == timeline).expect("a voter has a branch");
         branch.add_vote(reply.snapshot);
-        let footprint = branch.footprint.clone();
+        let footprint = branch.footprint.get_shared().clone();
         streamed.submit_if_prepared(context.services, context.host);
         if streamed.is_submitted() {
             let owner = self.waiting.get_mut(&self.streamed_attempts[&attempt]).expect("the attempt is running");
@@ -475,8 +475,12 @@ impl StreamedAttempt {
 
     fn submit_if_prepared(&mut self, services: &mut Services, host: &mut Host) {
         if self.is_submitted() {
-            let (sequencer, request) =
-                (self.submission.stream.sequencer, SequencerRequest::Submit(self.submission.clone()));
+            let sequencer = self.submission.stream.sequencer;
+            let request = if self.submission.invocation.target.timeline == sequencer {
+                SequencerRequest::Submit(self.submission.clone())
+            } else {
+                SequencerRequest::SubmitEncoded(self.submission.encode())
+            };
             self.routes.clear();
             self.routes
                 .push((sequencer, services.router.send_request(host, sequencer, Request::Sequencer(request), false)));

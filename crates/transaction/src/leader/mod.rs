@@ -395,6 +395,12 @@ impl Gated {
             }
             Self::RespondJointly(response) => response.release(services),
             Self::Reply(node, reply) => services.router.reply(node, reply),
+            Self::Send {
+                timeline,
+                request:
+                    Request::Sequencer(SequencerRequest::Protocol(SequencerMessage::Applied { stream, participant, slot })),
+                ..
+            } => services.queue_applied_report(host, (timeline, stream), (participant, slot)),
             Self::Send { timeline, request, is_deferrable } => {
                 _ = services.router.send_request(host, timeline, request, is_deferrable)
             }
@@ -405,7 +411,6 @@ impl Gated {
 
 impl From<Envelope> for Gated {
     fn from(envelope: Envelope) -> Self {
-        let is_deferrable = matches!(envelope, Envelope::Sequencer(_, SequencerMessage::Applied { .. }));
         let (timeline, request) = match envelope {
             Envelope::Learner(attempt, message) => {
                 return Self::Reply(attempt.executor, Reply::Learner { attempt, message });
@@ -417,6 +422,6 @@ impl From<Envelope> for Gated {
             }
             Envelope::Witness(message) => (TimelineId::DIRECTORY, Request::Witness(message)),
         };
-        Self::Send { timeline, request, is_deferrable }
+        Self::Send { timeline, request, is_deferrable: false }
     }
 }

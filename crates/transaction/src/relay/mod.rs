@@ -22,10 +22,7 @@ use std::{collections::BTreeMap, time::Duration};
 
 use rand::{SeedableRng, rngs::SmallRng, seq::IteratorRandom};
 use serde::{Deserialize, Serialize};
-use vatline_commit::{
-    CommitMessage,
-    stream::{SequencerMessage, WitnessMessage},
-};
+use vatline_commit::{CommitMessage, stream::WitnessMessage};
 use vatline_model::{NodeId, TimelineId};
 
 pub(crate) use self::detours::Detours;
@@ -400,7 +397,7 @@ fn is_deferrable(body: &Body) -> bool {
     matches!(
         routed.request,
         Request::Commit(CommitMessage::Finished { .. })
-            | Request::Sequencer(SequencerRequest::Protocol(SequencerMessage::Applied { .. }))
+            | Request::Sequencer(SequencerRequest::Applied { .. })
             | Request::Witness(WitnessMessage::Released(_))
     )
 }

@@ -93,6 +93,8 @@ fn compute_patch(row_index: usize, cell_index: usize, old: &[u8], new: &[u8]) ->
 }
 
 impl Amendment {
+    pub const EMPTY: Self = Self { change: Change::Values(Vec::new()), send_position: None };
+
     /// Returns `None` unless `executed` locks exactly what `prepared` does, and differs only in the values that it puts,
     /// for which `prepared` has reserved room.
     pub fn from_values(prepared: &Footprint, executed: &Footprint) -> Option<Self> {

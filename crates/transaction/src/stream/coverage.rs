@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use vatline_model::{Key, KeyRange, KeySpace, Row, RowAddress};
 
-use super::PreparedBranch;
+use super::{Amendment, PreparedBranch};
 use crate::cells::{Addition, CellFootprint, Footprint, Footprints, RowBase, RowFootprint, Schedule, Sending, Write};
 
 const MAX_RANGE_ROW_COUNT: u32 = 512;
@@ -17,6 +17,20 @@ impl PreparedBranch {
 
     fn covers_range(&self, read: &KeyRange) -> bool {
         self.iter_ranges().any(|range| range.start <= read.start && read.end <= range.end)
+    }
+
+    /// Returns `None` unless the branch covers `executed`. `inputs` are the rows that were read.
+    pub(super) fn compute_amendment(
+        &self,
+        executed: &mut Footprint,
+        inputs: &[(RowAddress, Row)],
+    ) -> Option<Amendment> {
+        if self.footprint.is_repeated_by(executed) {
+            return Some(Amendment::EMPTY);
+        }
+        self.resolve_additions(executed, inputs);
+        let replace = || self.covers(executed).then(|| Amendment::from_replacement(&self.footprint, executed));
+        Amendment::from_values(&self.footprint, executed).or_else(replace)
     }
 
     /// Turns the additions to exclusively locked counters into puts of their sums. `inputs` are the rows that were read.
@@ -193,8 +207,11 @@ mod tests {
         let mut executed = Footprint { rows: vec![(address.key.clone(), row)], ..Footprint::default() };
         let mut locked = executed.clone();
         locked.rows[0].1.lock_counters(|_| true);
-        let branch =
-            PreparedBranch { timeline: address.timeline, footprint: locked.into(), snapshot: Default::default() };
+        let branch = PreparedBranch {
+            timeline: address.timeline,
+            footprint: Arc::new(locked).into(),
+            snapshot: Default::default(),
+        };
         branch.resolve_additions(&mut executed, &[(address, Row::default())]);
         assert!(branch.covers(&executed));
         assert_eq!(executed.rows[0].1.apply(&Row::default()), Row::default());
@@ -209,8 +226,11 @@ mod tests {
                 Message { target, method: method.into(), arguments: Default::default(), deploy: DeployNumber(1) };
             Footprint { sends: vec![Sending::new(message, schedule)], ..Footprint::default() }
         };
-        let prepare_branch =
-            |footprint| PreparedBranch { timeline: TimelineId(1), footprint, snapshot: Default::default() };
+        let prepare_branch = |footprint: Arc<Footprint>| PreparedBranch {
+            timeline: TimelineId(1),
+            footprint: footprint.into(),
+            snapshot: Default::default(),
+        };
         for schedule in [Schedule::Immediate, Schedule::Timer { due_ms: 1 }] {
             let [payment, refund] = ["pay", "refund"].map(|method| build_footprint(method, schedule.clone()));
             let branch = prepare_branch(payment.clone().into());

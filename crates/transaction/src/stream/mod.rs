@@ -10,7 +10,9 @@
 //! 4. The mirror logs the batch and tells the root, which answers its client and passes the decision to the branches.
 
 mod amendment;
+mod applied_reports;
 mod coverage;
+mod encoded;
 mod gated;
 mod hints;
 mod mirror;
@@ -18,11 +20,14 @@ mod overlay;
 mod salvage;
 mod sequencing;
 mod witness;
+mod write_log;
 
 use std::sync::Arc;
 
 pub(crate) use amendment::Amendment;
+pub(crate) use applied_reports::AppliedReports;
 pub(crate) use coverage::Widening;
+pub(crate) use encoded::{BranchFootprint, EncodedSubmission};
 pub(crate) use hints::HotHints;
 pub(crate) use mirror::StreamMirrors;
 pub(crate) use salvage::list_known_batches;
@@ -87,7 +92,7 @@ pub(crate) struct BranchSnapshot {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct PreparedBranch {
     pub timeline: TimelineId,
-    pub footprint: Arc<Footprint>,
+    pub footprint: BranchFootprint,
     pub snapshot: BranchSnapshot,
 }
 

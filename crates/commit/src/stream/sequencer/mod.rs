@@ -229,8 +229,7 @@ impl Sequencer {
                 log.handle_answer(answer, effects);
             }
             SequencerMessage::Applied { stream, participant, slot } => {
-                let Some(log) = self.logs.get_mut(&stream) else { return };
-                log.record_applied(participant, slot);
+                return self.handle_applied_reports(stream, [(participant, slot)], effects);
             }
             SequencerMessage::Inquire(inquiry) => self.answer_inquiry(&inquiry, effects),
             SequencerMessage::End(stream) => {
@@ -252,6 +251,18 @@ impl Sequencer {
                 }
             }
         }
+        self.forget_applied_batches(effects);
+    }
+
+    /// Handles a [`SequencerMessage::Applied`] for each participant and slot in `reports`.
+    pub fn handle_applied_reports(
+        &mut self,
+        stream: StreamId,
+        reports: impl IntoIterator<Item = (TimelineId, Slot)>,
+        effects: &mut Vec<SequencerEffect>,
+    ) {
+        let Some(log) = self.logs.get_mut(&stream) else { return };
+        reports.into_iter().for_each(|(participant, slot)| log.record_applied(participant, slot));
         self.forget_applied_batches(effects);
     }
 

@@ -18,7 +18,7 @@ use crate::{
     claim::{execute_turn, update_wall_time},
     leader::{Leader, LockRequest, Obstacle},
     services::Services,
-    stream::{Amendment, MAX_STREAMED_BYTES, PreparedBranch, Submission, overlay::Overlay},
+    stream::{MAX_STREAMED_BYTES, PreparedBranch, Submission, overlay::Overlay},
     wire::{Position, Refusal, Reply},
 };
 
@@ -178,16 +178,19 @@ impl FormingBatch {
         claim.label_lines(services, &invocation.target, &submission.idempotency_key, &mut workspace.console_lines);
         let console_lines = std::mem::take(&mut workspace.console_lines);
         let written_bytes = workspace.get_written_byte_count();
-        let mut footprints: BTreeMap<TimelineId, Footprint> = workspace.into_unversioned_footprints().collect();
-        let mut own_footprint = footprints.remove(&leader.timeline).unwrap_or_default();
+        let mut footprints: Vec<(TimelineId, Footprint)> = workspace.into_unversioned_footprints().collect();
+        footprints.sort_unstable_by_key(|(timeline, _)| std::cmp::Reverse(*timeline));
+        // The branches ascend, so each is usually the last.
+        let mut take_footprint = |timeline: TimelineId| {
+            let index = footprints.iter().rposition(|(other, _)| *other == timeline);
+            index.map(|index| footprints.remove(index).1).unwrap_or_default()
+        };
+        let mut own_footprint = take_footprint(leader.timeline);
 
         let mut amended = Vec::with_capacity(branches.len());
         for branch in branches {
-            let mut footprint = footprints.remove(&branch.timeline).unwrap_or_default();
-            branch.resolve_additions(&mut footprint, &inputs);
-            let replace =
-                || branch.covers(&footprint).then(|| Amendment::from_replacement(&branch.footprint, &footprint));
-            let Some(mut amendment) = Amendment::from_values(&branch.footprint, &footprint).or_else(replace) else {
+            let mut footprint = take_footprint(branch.timeline);
+            let Some(mut amendment) = branch.compute_amendment(&mut footprint, &inputs) else {
                 return Err(Refusal::Uncovered(inputs).into());
             };
             let voted = Position { timestamp: branch.snapshot.voted_at, index: 0 };

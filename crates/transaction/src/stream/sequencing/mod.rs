@@ -3,6 +3,7 @@
 mod batch;
 mod gaps;
 mod mirrors;
+mod queue;
 mod source;
 mod timeline;
 mod upgrades;

@@ -1,6 +1,6 @@
 //! Connects the [`Sequencer`] of one timeline to its queue, rows, locks and timer.
 
-use std::{collections::VecDeque, sync::Arc, time::Duration};
+use std::{sync::Arc, time::Duration};
 
 use vatline_commit::{
     AttemptId, Gate,
@@ -15,6 +15,7 @@ use super::{
     batch::{FormingBatch, RemoteWrites},
     gaps::Gaps,
     mirrors::MirrorSearch,
+    queue::SubmissionQueue,
     upgrades::UpgradeIds,
 };
 use crate::{
@@ -24,7 +25,7 @@ use crate::{
     leader::{Leader, Obstacle},
     router::Health,
     services::Services,
-    stream::Submission,
+    stream::encoded::{QueuedSubmission, SubmissionHeader},
     wire::{Body, Reply, Request, Routed, SequencerRequest},
 };
 
@@ -97,8 +98,7 @@ pub(super) struct SequencingTimeline {
     open: OpenStream,
     search: Option<MirrorSearch>,
     first_opened_at: Option<Timestamp>,
-    /// Each with the time of its arrival.
-    queue: VecDeque<(Duration, Arc<Submission>)>,
+    queue: SubmissionQueue,
     /// The wait of the oldest submission that the last batch has left in `queue`.
     queue_delay: Duration,
     /// By grant id, those of the pending batches that have any.
@@ -133,8 +133,8 @@ impl SequencingTimeline {
     }
 
     /// Returns the queued submissions to their roots, which send them to the next leader.
-    pub fn stop(self, services: &mut Services) {
-        for (_, submission) in self.queue {
+    pub fn stop(mut self, services: &mut Services) {
+        while let Some(submission) = self.queue.pop_front() {
             let (timeline, origin) = (submission.stream.sequencer, submission.attempt.executor);
             let request = Request::Sequencer(SequencerRequest::Submit(submission));
             services.router.send(origin, Body::Bounce(Routed { timeline, origin, forward_count: 0, request }), false);
@@ -154,7 +154,7 @@ impl SequencingTimeline {
     pub fn is_ready(&self, leader: &Leader) -> bool {
         (self.queue.len() >= EFFICIENT_BATCH_LENGTH || !leader.is_holding_entry())
             && self.sequencer.get_open_stream().is_some()
-            && self.queue.iter().any(|(_, submission)| self.open.pending_count == 0 || !submission.branches.is_empty())
+            && ((!self.queue.is_empty() && self.open.pending_count == 0) || !self.queue.are_all_direct())
     }
 
     pub fn handle_request(
@@ -167,17 +167,11 @@ impl SequencingTimeline {
         match request {
             SequencerRequest::Open => self.require_stream(leader, services, host),
             SequencerRequest::Submit(submission) => {
-                self.first_opened_at.get_or_insert(submission.stream.first_opened_at);
-                // Roots prefer the later stream, even if a deposed leader opened it. The next one is later still.
-                if self.sequencer.get_open_stream().is_some_and(|stream| stream.id < submission.stream.id) {
-                    self.call_sequencer(leader, services, host, Sequencer::end_stream);
-                }
-                services.record_submission(host, submission.attempt.executor, leader.timeline, self.queue_delay);
-                if self.queue.is_empty() {
-                    leader.announce_writes(services, host);
-                }
-                self.queue.push_back((host.now.monotonic, submission));
-                self.require_stream(leader, services, host);
+                let header = submission.get_header();
+                self.queue_submission(leader, services, host, (header, QueuedSubmission::Decoded(submission)))
+            }
+            SequencerRequest::SubmitEncoded(encoded) => {
+                self.queue_submission(leader, services, host, encoded.into_parts())
             }
             SequencerRequest::OfferMirror { mirror, search_start } => {
                 if self.search.take_if(|search| search.start == search_start).is_some() {
@@ -186,13 +180,38 @@ impl SequencingTimeline {
             }
             // An answer would abort the attempt, so a backlog would discard its own oldest entries.
             SequencerRequest::Protocol(SequencerMessage::Inquire(inquiry))
-                if self.queue.iter().any(|(_, submission)| submission.attempt == inquiry.attempt) => {}
+                if self.queue.has_attempt(inquiry.attempt) => {}
+            SequencerRequest::Applied { stream, reports } => {
+                self.call_sequencer(leader, services, host, |sequencer, effects| {
+                    sequencer.handle_applied_reports(stream, reports, effects)
+                });
+            }
             SequencerRequest::Protocol(message) => {
                 self.call_sequencer(leader, services, host, |sequencer, effects| {
                     sequencer.handle_message(message, effects)
                 });
             }
         }
+    }
+
+    fn queue_submission(
+        &mut self,
+        leader: &mut Leader,
+        services: &mut Services,
+        host: &mut Host,
+        (header, submission): (SubmissionHeader, QueuedSubmission),
+    ) {
+        self.first_opened_at.get_or_insert(header.stream.first_opened_at);
+        // Roots prefer the later stream, even if a deposed leader opened it. The next one is later still.
+        if self.sequencer.get_open_stream().is_some_and(|stream| stream.id < header.stream.id) {
+            self.call_sequencer(leader, services, host, Sequencer::end_stream);
+        }
+        services.record_submission(host, header.attempt.executor, leader.timeline, self.queue_delay);
+        if self.queue.is_empty() {
+            leader.announce_writes(services, host);
+        }
+        self.queue.push_back(host.now.monotonic, &header, submission);
+        self.require_stream(leader, services, host);
     }
 
     pub fn run_batch(&mut self, leader: &mut Leader, services: &mut Services, host: &mut Host) {
@@ -204,7 +223,7 @@ impl SequencingTimeline {
         let mut effects = Vec::new();
 
         while batch.can_add_submission(services, host)
-            && let Some((_, submission)) = self.queue.pop_front()
+            && let Some(submission) = self.queue.pop_front()
         {
             let attempt = submission.attempt;
             if submission.stream.id != stream.id {
@@ -216,11 +235,8 @@ impl SequencingTimeline {
             {
                 continue;
             }
-            for branch in &submission.branches {
-                let (participant, slot) = (branch.timeline, branch.snapshot.watermark);
-                self.sequencer
-                    .handle_message(SequencerMessage::Applied { stream: stream.id, participant, slot }, &mut effects);
-            }
+            let reports = submission.branches.iter().map(|branch| (branch.timeline, branch.snapshot.watermark));
+            self.sequencer.handle_applied_reports(stream.id, reports, &mut effects);
             match batch.execute(
                 leader,
                 services,
@@ -246,9 +262,9 @@ impl SequencingTimeline {
         // The wait for the entry in flight is no backlog.
         let oldest = self
             .queue
-            .front()
+            .get_first_arrival()
             .filter(|_| self.queue.len() >= EFFICIENT_BATCH_LENGTH.min(services.settings.max_batch_length));
-        self.queue_delay = oldest.map_or(Duration::ZERO, |(time, _)| host.now.monotonic - *time);
+        self.queue_delay = oldest.map_or(Duration::ZERO, |time| host.now.monotonic - time);
         if !batch.executed.is_empty() {
             self.log_batch(leader, services, host, batch, &mut effects);
         }
