@@ -14,6 +14,8 @@ interface State {
   cursor?: RecordCursor;
   /** Each word, with the tracks that have it in their title. */
   index: [word: string, tracks: string[]][];
+  /** The digests of the truncated turns whose payouts an operator has sent. */
+  reviewedTurns?: string[];
 }
 
 const [clusterDirectory, statePath, providerUrl] = process.argv.slice(2);
@@ -38,27 +40,24 @@ async function sendPayout(turn: RecordedTurn, object: string) {
 }
 
 function saveState(cursor: RecordCursor) {
-  const state: State = { cursor, index: Array.from(index, ([word, tracks]) => [word, [...tracks]]) };
-  writeFileSync(`${statePath}.tmp`, JSON.stringify(state), { flush: true });
+  const nextState: State = { ...state, cursor, index: Array.from(index, ([word, tracks]) => [word, [...tracks]]) };
+  writeFileSync(`${statePath}.tmp`, JSON.stringify(nextState), { flush: true });
   renameSync(`${statePath}.tmp`, statePath);
 }
 
 const operatorCredential = readFileSync(`${clusterDirectory}/operator.credential`, "utf8");
 const client = new Client(await loadClientConfig(clusterDirectory), { operatorCredential });
-const positions = { ...state.cursor?.positions };
-for await (const { turns, cursor } of client.followRecord({ cursor: state.cursor })) {
+for await (const { turns, cursor } of client.followRecord({ cursor: state.cursor, classes: ["Track", "Payout"] })) {
   for (const turn of turns) {
-    if (turn.is_truncated && turn.error === null) {
-      saveState({ ...cursor, positions });
+    if (turn.is_truncated && turn.error === null && !state.reviewedTurns?.includes(turn.digest)) {
       throw new Error(
         `turn index=${turn.index} of timeline=${turn.timeline} is truncated, and none of its payouts was sent. Send them ` +
-          `yourself, and then set that timeline's position in ${statePath} to ${turn.index}`,
+          `yourself, and then add "${turn.digest}" to reviewedTurns in ${statePath}`,
       );
     }
-    positions[turn.timeline] = turn.index;
     for (const change of turn.changes) {
       if (change.class === "Track" && (change.field === "title" || change.action === "destroy")) indexTitle(change);
-      if (change.class === "Payout" && change.action === "create") await sendPayout(turn, change.object);
+      if (change.class === "Payout" && change.action === "create" && !turn.is_truncated) await sendPayout(turn, change.object);
     }
   }
   saveState(cursor);

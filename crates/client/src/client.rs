@@ -54,6 +54,7 @@ pub(crate) struct Shared {
     pub retry_budget: RetryBudget,
     pub sent_keys: Arc<SentKeys>,
     pub feeds: Feeds,
+    pub operator_credential: Option<String>,
     acknowledger_start: Once,
 }
 
@@ -94,7 +95,8 @@ impl Client {
             return Err(ConfigError::NoSeeds);
         }
         let tls = Arc::new(config.create_tls_config()?).into();
-        let hello = Hello { protocol_version: PROTOCOL_VERSION, operator_credential: config.operator_credential };
+        let hello =
+            Hello { protocol_version: PROTOCOL_VERSION, operator_credential: config.operator_credential.clone() };
         let session = Session::new(is_shared);
         let router = Router::new(Connector { tls, hello }, session.id, config.seeds);
         let shared = Arc::new(Shared {
@@ -103,6 +105,7 @@ impl Client {
             retry_budget: RetryBudget::default(),
             sent_keys,
             feeds: Feeds::default(),
+            operator_credential: config.operator_credential,
             acknowledger_start: Once::new(),
         });
         Ok(Self { shared, timeout: DEFAULT_TIMEOUT })

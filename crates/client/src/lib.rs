@@ -42,7 +42,13 @@ pub use call::{CallOptions, PreparedCall};
 pub use client::{Client, DEFAULT_TIMEOUT, Outcome};
 pub use config::{CLIENT_CONFIG_FILE, ClientConfig, ConfigError, OPERATOR_CREDENTIAL_FILE, Seed};
 pub use error::Error;
-pub use record::{CallMatches, FoundPage, RecordCursor, RecordFollower, TimelineEnd, TimelineScan};
+pub use record::{CallMatches, FoundPage, RecordCursor, RecordFollower, TimelineEnd, TimelineScan, UnlistedVats};
+/// For the node that serves a follower.
+#[doc(hidden)]
+pub use record::{
+    end as record_ends,
+    messages::{self as record_messages, FollowRequest, RecordBatch},
+};
 /// For the simulator's client.
 #[doc(hidden)]
 pub use retry_budget::{BudgetKey, RetryBudget};

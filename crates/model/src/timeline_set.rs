@@ -175,8 +175,8 @@ mod tests {
     use super::*;
 
     #[test]
-    fn encoded_sets_equal_the_samples_that_the_typescript_client_decodes() {
-        let path = concat!(env!("CARGO_MANIFEST_DIR"), "/../../packages/vatline/test/timeline-sets.json");
+    fn encoded_sets_equal_the_samples_that_clients_of_release_0_5_0_decode() {
+        let path = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/timeline-sets.json");
         let samples: Vec<(String, Vec<[u32; 3]>)> = serde_json::from_slice(&std::fs::read(path).unwrap()).unwrap();
         for (encoded, ranges) in samples {
             let list_ids =

@@ -588,7 +588,7 @@ impl Node {
     }
 
     /// Returns the ends of those of `timelines`, or else of all vats, that this node leads.
-    pub fn find_leader_ends(&mut self, cluster_id: String, timelines: Option<Vec<TimelineId>>) -> LeaderEnds {
+    pub fn find_leader_ends(&mut self, now: Now, cluster_id: String, timelines: Option<Vec<TimelineId>>) -> LeaderEnds {
         let timelines = timelines.map(BTreeSet::from_iter);
         timelines.iter().flatten().for_each(|&timeline| self.replicator.keep_active(timeline));
         let idle_vats = if timelines.is_none() { self.replicator.list_idle_vats() } else { Default::default() };
@@ -610,6 +610,7 @@ impl Node {
             ends: ends.collect(),
             idle_vats,
             idle_ends,
+            earliest_running_time: self.transactions.find_earliest_running_time(self.replicator.get_wall_time(now)),
         }
     }
 

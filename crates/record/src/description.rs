@@ -1,7 +1,7 @@
 //! Converts a stored turn to what readers get: names instead of rows and cells, and values in tagged JSON.
 
 use std::{
-    collections::{HashMap, HashSet},
+    collections::{BTreeSet, HashMap, HashSet},
     ops::RangeInclusive,
     sync::OnceLock,
 };
@@ -49,14 +49,22 @@ impl ClassNames {
             .any(|effect| matches!(effect, TurnEffect::Object { class, .. } if !is_known(class)))
     }
 
+    pub fn list_names(&self) -> Vec<&String> {
+        self.get_names().values().collect()
+    }
+
     fn get_name(&self, class: ClassId) -> Option<&String> {
+        self.get_names().get(&class)
+    }
+
+    fn get_names(&self) -> &HashMap<ClassId, String> {
         let decode_names = || {
             let Ok(Bundle { classes, schema, .. }) = Bundle::decode(&self.bundle) else { return HashMap::new() };
             let names = classes.into_iter().map(|class| class.name);
             let names = names.chain(schema.removed_classes);
             names.map(|name| (compute_class_id(&name), name)).collect()
         };
-        self.names.get_or_init(decode_names).get(&class)
+        self.names.get_or_init(decode_names)
     }
 }
 
@@ -117,6 +125,7 @@ pub(crate) fn describe_turn<'a>(turn: &IndexedTurn<'a>, class_names: &'a ClassNa
         moves: list_moves(view.decode_details().1),
         destroyed_objects: HashSet::new(),
         changes: Vec::new(),
+        classes: None,
     };
     let (origin, effects) = view.decode_details();
     origin.call.into_iter().for_each(|call| builder.add_call(call));
@@ -227,6 +236,7 @@ struct StoredChange<'a> {
     fields: [Option<&'a [u8]>; 2],
     /// `key`, `value` and `previous`.
     values: [StoredValue<'a>; 3],
+    delta: Option<i64>,
 }
 
 pub(crate) struct TurnBuilder<'a> {
@@ -241,9 +251,17 @@ pub(crate) struct TurnBuilder<'a> {
     moves: HashMap<ObjectId, Moves<'a>>,
     destroyed_objects: HashSet<ObjectId>,
     changes: Vec<StoredChange<'a>>,
+    /// The filter of `changes`.
+    classes: Option<&'a BTreeSet<String>>,
 }
 
 impl<'a> TurnBuilder<'a> {
+    pub fn retain_classes(&mut self, classes: &'a BTreeSet<String>) {
+        self.classes = Some(classes);
+        self.changes
+            .retain(|change| self.class_names.get_name(change.owner.1).is_some_and(|name| classes.contains(name)));
+    }
+
     /// Also returns the approximate size of the JSON. Returns `None` if that exceeds `max_bytes`.
     pub fn build_turn(&self, max_bytes: usize) -> Option<(RecordedTurn, usize)> {
         let header = self.build_header();
@@ -263,7 +281,7 @@ impl<'a> TurnBuilder<'a> {
 
     /// Returns at most `max_bytes` of text from `start` on. It converts no line before `start`.
     pub fn build_part(&self, start: TextPosition, max_bytes: usize, cache: &LineCache) -> TurnPart {
-        let get_key = |line_index| (self.turn.digest.clone(), line_index);
+        let get_key = |line_index| (format!("{}{:?}", self.turn.digest, self.classes), line_index);
         let mut cached_line = cache.take_line(&get_key(start.line_index));
         let mut text = String::new();
         for line_index in start.line_index..=self.changes.len() {
@@ -298,12 +316,12 @@ impl<'a> TurnBuilder<'a> {
         }
     }
 
-    fn describe_change(&self, &StoredChange { owner, action, fields, values }: &StoredChange) -> Change {
+    fn describe_change(&self, &StoredChange { owner, action, fields, values, delta }: &StoredChange) -> Change {
         let (timeline, object) = (self.turn.timeline, owner.0.to_string());
         let class = self.class_names.get_name(owner.1).cloned();
         let [field, source_field] = fields.map(|field| field.map(describe_name));
         let [key, value, previous] = values.map(StoredValue::to_json);
-        Change { timeline, object, class, action, field, source_field, key, value, previous }
+        Change { timeline, object, class, action, field, source_field, key, value, previous, delta }
     }
 
     fn add_call(&mut self, RecordedCall { kind, caller, participants, arguments, facet, .. }: RecordedCall<'a>) {
@@ -359,11 +377,11 @@ impl<'a> TurnBuilder<'a> {
             TurnEffect::NextEntry { .. } => unreachable!("decode_details yields it as an Entry"),
             TurnEffect::Truncated => self.turn.is_truncated = true,
             TurnEffect::Addition { column, previous, delta } => {
-                self.add_count(column, previous.wrapping_add(delta), previous);
+                self.add_count(column, previous.wrapping_add(delta), previous, Some(delta));
             }
             TurnEffect::Cell { column, .. } if is_tombstone_column(column) => {}
             TurnEffect::Cell { column, value, previous } if get_counter_field(column).is_some() => {
-                self.add_count(column, decode_counter(Some(value)), decode_counter(Some(previous)));
+                self.add_count(column, decode_counter(Some(value)), decode_counter(Some(previous)), None);
             }
             TurnEffect::Cell { column, .. } if self.is_move_destination(column) => {}
             TurnEffect::Cell { column, value, previous } => {
@@ -371,7 +389,7 @@ impl<'a> TurnBuilder<'a> {
                     Some(Descriptor::Counter { .. })
                         if Descriptor::decode(previous).is_none() && !self.get_counter_use(column).is_changed =>
                     {
-                        return self.add_count(column, 0, 0);
+                        return self.add_count(column, 0, 0, None);
                     }
                     // Its value is in the counter cell.
                     Some(Descriptor::Counter { .. }) => return,
@@ -399,7 +417,13 @@ impl<'a> TurnBuilder<'a> {
         moves.is_described = true;
         for (field, source) in moves.fields.clone() {
             let (action, fields) = (ChangeAction::Move, [Some(field), Some(source)]);
-            self.changes.push(StoredChange { owner: self.owner, action, fields, values: Default::default() });
+            self.changes.push(StoredChange {
+                owner: self.owner,
+                action,
+                fields,
+                values: Default::default(),
+                delta: None,
+            });
         }
     }
 
@@ -407,19 +431,20 @@ impl<'a> TurnBuilder<'a> {
         self.counter_uses.get(&(self.owner.0, field)).copied().unwrap_or_default()
     }
 
-    fn add_count(&mut self, column: &'a [u8], count: i64, previous: i64) {
+    fn add_count(&mut self, column: &'a [u8], count: i64, previous: i64, delta: Option<i64>) {
         let field = get_counter_field(column).unwrap_or(column);
         let CounterUse { is_new, is_hidden, .. } = self.get_counter_use(field);
         // Release 0.2.0 recorded the size of an empty collection when its cell went from 0 to absent.
         if !is_hidden && (is_new || count != previous) {
             let previous = if is_new { StoredValue::Absent } else { StoredValue::Count(previous) };
             let values = [StoredValue::Absent, StoredValue::Count(count), previous];
-            self.add_change(ChangeAction::Set, Some(field), values);
+            let (action, delta) = (ChangeAction::Set, delta.filter(|_| !is_new));
+            self.changes.push(StoredChange { owner: self.owner, action, fields: [Some(field), None], values, delta });
         }
     }
 
     fn add_change(&mut self, action: ChangeAction, field: Option<&'a [u8]>, values: [StoredValue<'a>; 3]) {
-        self.changes.push(StoredChange { owner: self.owner, action, fields: [field, None], values });
+        self.changes.push(StoredChange { owner: self.owner, action, fields: [field, None], values, delta: None });
     }
 }
 

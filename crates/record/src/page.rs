@@ -216,7 +216,8 @@ impl<'a> PageReader<'a> {
 
     /// Breaks if `turn` is left to the next page.
     fn add_turn(&mut self, turn: &IndexedTurn) -> ControlFlow<()> {
-        let builder = describe_turn(turn, self.class_names);
+        let mut builder = describe_turn(turn, self.class_names);
+        self.request.classes.iter().for_each(|classes| builder.retain_classes(classes));
         if self.request.part_start == TextPosition::default()
             && let Some((description, byte_count)) = builder.build_turn(MAX_PART_BYTES)
         {

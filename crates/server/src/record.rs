@@ -111,8 +111,16 @@ impl RecordService {
                 let body = build_reply(Ok(Vec::from_iter(replicator.iter_turn_counts().map(|(timeline, _)| timeline))));
                 self.inbox.send_input(Input::Respond(connection, Box::new(Response { request_id, body })));
             }
+            RecordRequest::ListIdleTurns { vats } => {
+                let turns = replicator.list_idle_turns(&vats);
+                self.node_thread.start_job(&self.inbox, connection, request_id, move || build_reply(Ok(turns)));
+            }
+            RecordRequest::ListClasses => {
+                self.node_thread
+                    .start_job(&self.inbox, connection, request_id, move || build_reply(Ok(class_names.list_names())));
+            }
             RecordRequest::FindEnds { timelines, is_confirmed } => {
-                let reply = node.find_leader_ends(self.cluster_id.clone(), timelines);
+                let reply = node.find_leader_ends(now, self.cluster_id.clone(), timelines);
                 let timelines = reply.ends.iter().filter(|_| is_confirmed).map(|end| end.timeline);
                 node.respond_after_confirmations(now, connection, request_id, timelines, &reply);
             }

@@ -18,7 +18,7 @@ use crate::{
     config::{Config, NetworkConfig},
     console_log::ConsoleLog,
     host::{HostInput, HostPlan},
-    http::{Gateway, build_router, serve_http},
+    http::{Gateway, build_router, serve_http, serve_libraries},
     inbox::Inbox,
     process,
     secrets::InstalledSecrets,
@@ -121,7 +121,15 @@ impl Server {
 
         // The engine, and so the node, cannot move between threads.
         let (inbox_sender, inbox_receiver) = mpsc::channel();
-        let plan = HostPlan { config: config.clone(), options, secrets, node_socket, console: console.clone() };
+        let (follow_requests, follow_receiver) = tokio::sync::mpsc::unbounded_channel();
+        let plan = HostPlan {
+            config: config.clone(),
+            options,
+            secrets,
+            node_socket,
+            console: console.clone(),
+            follow_requests,
+        };
         let protocol_thread = thread::Builder::new()
             .name("protocol".into())
             .stack_size(REQUIRED_THREAD_STACK_BYTES)
@@ -150,8 +158,9 @@ impl Server {
             node: config.node_id,
             authorize_operator: Box::new(move |credential| console_secrets.borrow().authorize_operator(credential)),
         });
-        let router =
-            build_router(Gateway::new(&config, http_secrets.clone(), inbox.clone(), memory.clone()), web_console);
+        let gateway = std::sync::Arc::new(Gateway::new(&config, http_secrets.clone(), inbox.clone(), memory.clone()));
+        runtime.spawn(serve_libraries(gateway.clone(), follow_receiver));
+        let router = build_router(gateway, web_console);
         runtime.spawn(async move {
             serve_http(listener, || http_secrets.borrow().https.clone(), router, memory, stop_receiver).await;
             inbox.send_input(HostInput::HttpStopped);

@@ -240,6 +240,13 @@ impl Transactions {
         leaders.map(|leader| (leader.timeline, leader.iter_unapplied_attempts().map(|attempt| attempt.start)))
     }
 
+    /// See [`vatline_model::admin::record::LeaderEnds::earliest_running_time`].
+    pub fn find_earliest_running_time(&self, agreed_time: Duration) -> Timestamp {
+        let time_ms =
+            self.executor.find_earliest_call_time_ms().unwrap_or(u64::MAX).min(agreed_time.as_millis() as u64);
+        Timestamp(time_ms.saturating_mul(1_000_000))
+    }
+
     pub fn handle_peer_disconnect(&mut self, host: &mut Host, node: NodeId) {
         self.services.router.handle_disconnect(host, node);
         self.live_queries.handle_disconnect(host.now.monotonic, node);

@@ -51,6 +51,7 @@ export class Client {
   readonly #timeoutMs: number;
   readonly #acknowledgementTimer: NodeJS.Timeout;
   /** The timelines whose last acknowledgement has failed. */
+  readonly #operatorCredential: string | undefined;
   readonly #unreachableRoots = new Set<number>();
 
   constructor(config: ClientConfig, { timeoutMs = DEFAULT_TIMEOUT_MS, operatorCredential }: SessionOptions = {}) {
@@ -61,6 +62,7 @@ export class Client {
     this.#context = { session, router, retryBudget, sentKeys: new SentKeys(), decodeResult };
     this.#watches = new Watches(router, decodeResult);
     this.#timeoutMs = validateTimeout(timeoutMs);
+    this.#operatorCredential = operatorCredential;
     this.#acknowledgementTimer = setInterval(() => this.#flushReachableRoots(), ACKNOWLEDGEMENT_INTERVAL_MS).unref();
   }
 
@@ -136,16 +138,16 @@ export class Client {
   }
 
   /**
-   * Yields every turn after the cursor exactly once, in order per timeline, and waits for new ones. It throws
+   * Yields every transaction after the cursor exactly once, whole and after those that it depends on, and waits for new ones. It throws
    * `record_expired` if the cursor is older than the record.
    */
   followRecord(options: FollowOptions = {}): AsyncGenerator<RecordBatch, void> {
-    return new RecordFollower(this.#context.router, options).readBatches(this.#timeoutMs, options.signal);
+    return new RecordFollower(this.#context.router, this.#operatorCredential).readBatches(options, this.#timeoutMs);
   }
 
   /** Returns a cursor after the turns that exist now. */
   findRecordEnd(): Promise<RecordCursor> {
-    return new RecordFollower(this.#context.router, {}).findEnd();
+    return new RecordFollower(this.#context.router, this.#operatorCredential).findEnd(this.#timeoutMs);
   }
 
   /** Sends the pending acknowledgements and disconnects. Without it, the last results are stored for 24 hours. */

@@ -73,7 +73,6 @@ export class Connection {
   /** The node's reason for rejecting this client. */
   rejection: Failure | undefined;
   lastCommitTime = -Infinity;
-  receivedByteCount = 0;
 
   readonly #settings: HandshakeSettings;
   readonly #observer: ConnectionObserver;
@@ -318,7 +317,6 @@ export class Connection {
       [this.#status, this.error] = ["ready", undefined];
       this.#cancelDials();
     }
-    this.receivedByteCount += chunk.length;
     this.#input.push(chunk);
     this.#inputByteCount += chunk.length;
     if (this.#inputByteCount < this.#neededByteCount) return;

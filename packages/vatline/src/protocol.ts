@@ -235,7 +235,3 @@ function readFailure(reader: ByteReader): Failure {
   }
 }
 
-/** Returns the node that runs `shard`. Only the answers to operator requests name shards. */
-export function getHost(shard: number): number {
-  return shard % 2 ** 20;
-}

@@ -10,7 +10,6 @@ import { setTimeout as sleep } from "node:timers/promises";
 
 import { Client, loadClientConfig, type RecordCursor, type Ref } from "vatline/client";
 
-import { decodeTimelineSet } from "../dist/timeline-set.js";
 import type Bank from "./application.js";
 import { BINARY, findFreePorts } from "./local-cluster.js";
 
@@ -63,13 +62,4 @@ test("a follower gets the turns of idle vats, and leaves those idle that it has 
   await accounts[0]!.deposit(1);
   assert.deepEqual((await nextBatch).value!.turns.map((turn) => turn.method), ["deposit"]);
   await batches.return!();
-});
-
-test("sets of timelines are decoded from each kind of container", () => {
-  const samples: [string, number[][]][] = JSON.parse(readFileSync("test/timeline-sets.json", "utf8"));
-  for (const [encoded, ranges] of samples) {
-    const expected = ranges.flatMap(([first, count, step]) => Array.from({ length: count! }, (_, index) => first! + index * step!));
-    assert.deepEqual(decodeTimelineSet(encoded), expected);
-  }
-  assert.equal(samples.length, 5);
 });

@@ -2,194 +2,100 @@
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { setTimeout as sleep } from "node:timers/promises";
 
 import type { Response } from "../dist/protocol.js";
-import { RecordFollower, type RecordCursor } from "../dist/record.js";
+import { RecordFollower } from "../dist/record.js";
 import type { Router } from "../dist/router.js";
 
 const NODES = [1, 2, 3];
-const EPOCH_ENDS = ["1-00000000000000aa", "2-00000000000000bb"];
-const TURN = { timeline: 1, index: 1 };
+const CURSOR = { positions: { 1: 1 } };
+const TURN = { timeline: 1, index: 1, changes: [{ value: "a\nb" }, { value: 2 }] };
 
-type Handler = (node: number, type: string, request: { epoch_ends?: string[] }) => Response | Promise<Response>;
+type Step = { read_batch?: { cursor?: unknown }; read_part?: { byte_offset: number } };
+type Handler = (node: number, step: Step) => Response | undefined | Promise<Response>;
 
-function formatTurnId(index: number): string {
-  return `${index}-0000000000000000`;
-}
-
-function createReply(document: unknown): Response {
-  return { type: "admin", json: JSON.stringify(document) };
+/** Returns `partLength` characters of a page from `offset` on. */
+function createPart(turns: (typeof TURN)[], completeUntil: string | null = null, offset = 0, partLength = Infinity): Response {
+  const items = turns.flatMap((turn) => [{ ...turn, changes: [] }, ...turn.changes.map((change) => [change])]);
+  const text = [{ turns: [], cursor: CURSOR, complete_until: completeUntil }, ...items].map((item) => `${JSON.stringify(item)}\n`).join("");
+  const next = offset + partLength < text.length ? { byte_offset: offset + partLength } : null;
+  return { type: "admin", json: JSON.stringify({ text: text.slice(offset, offset + partLength), next }) };
 }
 
 function createRefusal(code: "overloaded" | "timeline_unavailable"): Response {
-  return { type: "refused", failure: { code, message: code } };
+  return { type: "refused", failure: { code, message: `refused with code=${code}` } };
 }
 
-/** Timeline 1 has one committed turn and the leader 2, unless `getState` differs. `handleRead` answers the requests for pages. */
-function createFollower(
-  handleRead: Handler,
-  deadNode?: number,
-  pendingTurnCount = 0,
-  getState = () => ({}),
-  cursor?: RecordCursor,
-  roundTripMs = 0,
-): RecordFollower {
-  const exchange = async (node: number, body: Buffer) => {
-    if (roundTripMs > 0) await new Promise((resolve) => setTimeout(resolve, roundTripMs));
-    const { directory, record } = JSON.parse(body.subarray(body.indexOf('{"')).toString());
-    if (directory === "list_members") {
-      return createReply(NODES.map((id) => ({ member: { id }, state: id === deadNode ? "dead" : "active" })));
-    }
-    if (directory) return createReply(directory.find_vat_without_majority.nodes.length < 2 ? 1 : null);
-    const state = { leader: 2, turnCount: 1, isPrepared: false, isDeposed: false, isDiverged: false, lastTurn: "", ...getState() };
-    const isLeader = node === state.leader;
-    if (isLeader && state.isDeposed && (record.verify_positions || record.find_ends?.is_confirmed)) return createRefusal("timeline_unavailable");
-    if (record.verify_positions && state.isDiverged) return createReply(["diverged"]);
-    if (record.verify_positions) return createReply([{ valid: formatTurnId(record.verify_positions.checks[0].index) }]);
-    if (record.list_epochs) return createReply(isLeader ? EPOCH_ENDS : null);
-    if (record.find_ends) {
-      const progress = { pending_turn_count: pendingTurnCount, prepared_range: state.isPrepared ? [7, 7] : null };
-      const ends = isLeader ? [{ timeline: 1, leader: node, term: 1, last_turn: state.lastTurn || formatTurnId(state.turnCount), ...progress }] : [];
-      return createReply({ cluster_id: "mock", node, map_version: 1, timeline_count: 2, ends });
-    }
-    return handleRead(node, Object.keys(record)[0]!, record.read ?? record.read_archive);
-  };
-  const getConnection = (node: number) => ({
+function createFollower(handleStep: Handler, deadNodes: number[] = []): RecordFollower {
+  const connections = NODES.map((node) => ({
     node,
-    exchange: (body: Buffer) => exchange(node, body),
-  });
+    isReady: !deadNodes.includes(node),
+    exchange: async (body: Buffer) => handleStep(node, JSON.parse(body.subarray(body.indexOf('{"')).toString()).follow_record),
+  }));
   let choiceCount = 0;
-  const connectToNode = async ({ node }: { node: number }) => node !== deadNode;
-  const router = { getConnection, connectToNode, chooseConnection: () => getConnection(NODES[choiceCount++ % NODES.length]!) };
-  return new RecordFollower(router as unknown as Router, { cursor });
+  const router = {
+    connectToNode: async ({ isReady }: { isReady: boolean }) => isReady,
+    chooseConnection: () => connections[choiceCount++ % NODES.length],
+  };
+  return new RecordFollower(router as unknown as Router);
 }
 
-async function assertReadsTurn(handleRead: Handler): Promise<void> {
-  const { value } = await createFollower(handleRead).readBatches(10_000, undefined).next();
-  assert.deepEqual(value?.turns, [TURN]);
+async function assertReadsTurn(handleStep: Handler): Promise<void> {
+  assert.deepEqual((await createFollower(handleStep).readBatches({}, 10_000).next()).value?.turns, [TURN]);
 }
 
-test("a slow page is awaited, and not requested from other nodes", async () => {
+test("a slow page is awaited, and not requested again", async (context) => {
+  context.mock.timers.enable({ apis: ["setTimeout"] });
   let readCount = 0;
-  await assertReadsTurn(() => {
+  await assertReadsTurn(async () => {
     readCount++;
-    return sleep(6000, createReply({ turns: [TURN] }));
+    await new Promise(setImmediate);
+    context.mock.timers.tick(3_600_000);
+    await new Promise(setImmediate);
+    return createPart([TURN]);
   });
   assert.equal(readCount, 1);
 });
 
-test("a page that a node has shed is requested only from that node again", async () => {
-  const nodes: number[] = [];
-  await assertReadsTurn((node) => (nodes.push(node) < 3 ? createRefusal("overloaded") : createReply({ turns: [TURN] })));
-  assert.deepEqual(nodes, Array(3).fill(nodes[0]));
+test("a follower stays with an overloaded node, and leaves one that is unavailable", async () => {
+  for (const [code, expected] of [["overloaded", [1, 1, 1]], ["timeline_unavailable", NODES]] as const) {
+    const nodes: number[] = [];
+    await assertReadsTurn((node) => (nodes.push(node) < 3 ? createRefusal(code) : createPart([TURN])));
+    assert.deepEqual(nodes, expected);
+  }
 });
 
-test("the archive is read through further nodes after an error", async () => {
-  await assertReadsTurn((node, type) => {
-    if (type === "read") return createReply({ turns: [], resumes_after: { turn_count: 1 }, has_archive: true });
-    return node === 3 ? createReply({ turns: [TURN] }) : createRefusal("timeline_unavailable");
+test("a page is joined from its parts, and starts again if its node fails", async () => {
+  await assertReadsTurn((node, { read_part }) => {
+    const offset = read_part?.byte_offset ?? 0;
+    return node === 1 && offset > 100 ? undefined : createPart([TURN], null, offset, 7);
   });
 });
 
 test("the end is found although the first seed is dead", async () => {
-  const follower = createFollower(() => assert.fail("no page is needed"), 1);
-  assert.deepEqual((await follower.findEnd()).positions, { 1: 1 });
+  assert.deepEqual(await createFollower(() => createPart([]), [1]).findEnd(10_000), CURSOR);
 });
 
-test("the end is unknown while logged turns are not known to be committed", async () => {
-  const follower = createFollower(() => assert.fail("no page is needed"), undefined, 1);
-  await assert.rejects(follower.findEnd(), { code: "timeline_unavailable" });
+test("a follower reports the refusal of a node, and not the nodes that it cannot reach", async () => {
+  const follower = createFollower(() => createRefusal("timeline_unavailable"), [2, 3]);
+  await assert.rejects(follower.readBatches({}, 150).next(), { message: /refused with code/ });
 });
 
-test("the end follows the turn of a prepared transaction", async () => {
-  let replyCount = 0;
-  const getState = () => (++replyCount <= 3 * NODES.length ? { isPrepared: true } : { turnCount: 2 });
-  const follower = createFollower(() => assert.fail("no page is needed"), undefined, 0, getState);
-  assert.deepEqual((await follower.findEnd()).positions, { 1: 2 });
-});
-
-test("a follower fails if all nodes answer and none leads a timeline", async () => {
-  const getState = () => ({ leader: undefined, turnCount: 0 });
-  const follower = createFollower(() => assert.fail("no page is needed"), undefined, 0, getState);
-  await assert.rejects(follower.readBatches(0, AbortSignal.timeout(20_000)).next(), { message: /no majority has confirmed a leader/ });
-});
-
-test("a deposed leader neither ends the record nor verifies a page", async () => {
-  for (const turnCount of [0, 1]) {
-    const getState = () => ({ isDeposed: true, turnCount });
-    const follower = createFollower(() => createReply({ turns: [TURN] }), 3, 0, getState);
-    await assert.rejects(follower.readBatches(0, AbortSignal.timeout(20_000)).next(), { message: /no majority has confirmed a leader/ });
-  }
-});
-
-test("a gap is reported as expired only if the leader still has the backlog's history", async () => {
-  const handleRead = () => createReply({ turns: [], resumes_after: { turn_count: 1 } });
-  const cases = [
-    [{}, "record_expired"],
-    [{ isDiverged: true }, "invalid_request"],
-    [{ isDeposed: true }, "timeline_unavailable"],
-  ] as const;
-  for (const [state, code] of cases) {
-    await assert.rejects(createFollower(handleRead, undefined, 0, () => state).readBatches(0, undefined).next(), { code });
-  }
-});
-
-test("a follower finds the new leaders of vats that have become idle during a slow batch", async (context) => {
-  const vats = Array.from({ length: 200 }, (_, index) => index + 1);
-  let [time, leaders] = [0, new Map(vats.map((vat) => [vat, 1]))];
-  context.mock.method(performance, "now", () => time++);
-  const answerRequest = (node: number, { directory, record }: any) => {
-    if (directory) return NODES.map((id) => ({ member: { id }, state: "active" }));
-    if (record.read) return { turns: [{ timeline: record.read.timeline, index: 1 }] };
-    if (record.verify_positions) {
-      return record.verify_positions.checks.map(({ timeline }: typeof TURN) => (leaders.get(timeline) === node ? { valid: formatTurnId(1) } : "unknown"));
-    }
-    const listed: number[] | undefined = record.find_ends.timelines;
-    const ends = (listed ?? vats).filter((vat) => leaders.get(vat) === node).map((timeline) => ({ timeline, leader: node, term: 1, last_turn: formatTurnId(1) }));
-    for (const vat of listed ?? []) leaders.set(vat, 2);
-    return { cluster_id: "mock", node, map_version: 1, timeline_count: vats.length + 1, ends };
-  };
-  const getConnection = (node: number) => ({
-    node,
-    exchange: async (body: Buffer) => createReply(answerRequest(node, JSON.parse(body.subarray(body.indexOf('{"')).toString()))),
+test("an empty page advances the cursor, and completeUntil never decreases", async () => {
+  const [times, cursors] = [["2027-02", null, "2027-01"], [] as unknown[]];
+  const follower = createFollower((_, { read_batch }) => {
+    cursors.push(read_batch!.cursor);
+    return createPart(cursors.length < times.length ? [] : [TURN], times[cursors.length - 1]);
   });
-  const router = { getConnection, connectToNode: async () => true, chooseConnection: () => getConnection(1) };
-  const readVats: number[] = [];
-  for await (const { turns } of new RecordFollower(router as unknown as Router, {}).readBatches(0, undefined)) {
-    if (readVats.push(...turns.map(({ timeline }) => timeline)) >= vats.length) break;
-    [time, leaders] = [time + 20_000, new Map()];
-  }
-  assert.deepEqual(readVats, vats);
+  const { value } = await follower.readBatches({}, 0).next();
+  assert.deepEqual([value?.completeUntil, cursors], ["2027-02", [undefined, CURSOR, CURSOR]]);
+  const batches = createFollower(() => createPart([])).readBatches({ classes: ["Order"] }, 0);
+  assert.deepEqual((await batches.next()).value, { turns: [], cursor: CURSOR, completeUntil: null });
 });
 
-test("a cursor of release 0.3.0 gets epochs, and loses its witnesses", async () => {
-  const cursor = { positions: { 1: 1 }, witnesses: { 1: "AA==" }, digests: [] };
-  const [handleRead, getState] = [() => createReply({ turns: [{ ...TURN, index: 2 }] }), () => ({ turnCount: 2 })];
-  const { value } = await createFollower(handleRead, undefined, 0, getState, cursor).readBatches(0, undefined).next();
-  assert.deepEqual(value?.cursor, { cluster_id: "mock", positions: { 1: 2 }, epochs: { 1: formatTurnId(2) } });
-});
-
-test("each source gets the leader's epochs, by which it omits discarded turns", async () => {
-  const handleRead: Handler = (_, type, request) => {
-    assert.deepEqual(request.epoch_ends, EPOCH_ENDS);
-    return createReply({ turns: type === "read" ? [] : [TURN], resumes_after: null, has_archive: true });
-  };
-  const follower = createFollower(handleRead, undefined, 0, () => ({ lastTurn: EPOCH_ENDS[1] }));
-  assert.deepEqual((await follower.readBatches(10_000, undefined).next()).value?.turns, [TURN]);
-});
-
-test("known_issue_a_follower_fails_if_its_round_trip_exceeds_1_s", { timeout: 60_000 }, async (context) => {
-  context.mock.timers.enable({ apis: ["setTimeout", "Date"] });
-  context.mock.method(performance, "now", () => Date.now());
-  for (const [roundTripMs, expected] of [[900, [TURN]], [1100, "timeline_unavailable"]] as const) {
-    const follower = createFollower(() => createReply({ turns: [TURN] }), undefined, 0, undefined, undefined, roundTripMs);
-    let outcome: unknown;
-    void follower.readBatches(10_000, undefined).next().then(({ value }) => (outcome = value?.turns), (error) => (outcome = error.code ?? error));
-    while (outcome === undefined && !context.signal.aborted) {
-      context.mock.timers.tick(50);
-      await new Promise(setImmediate);
-    }
-    assert.deepEqual(outcome, expected, `roundTripMs=${roundTripMs}`);
-  }
+test("a signal ends the iteration while a node holds the request", async () => {
+  const [controller, responders] = [new AbortController(), [] as ((response: Response) => void)[]];
+  const follower = createFollower(() => (controller.abort(), new Promise((resolve) => responders.push(resolve))));
+  assert.ok((await follower.readBatches({ signal: controller.signal }, 0).next()).done);
+  for (const respond of responders) respond(createPart([]));
 });

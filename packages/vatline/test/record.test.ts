@@ -11,9 +11,8 @@ import { after, before, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 
 import type { Persistent } from "vatline";
-import { Client, getToken, loadClientConfig, type RecordCursor, type Ref } from "vatline/client";
+import { Client, getToken, loadClientConfig, type RecordCursor, type RecordedTurn, type Ref } from "vatline/client";
 
-import { Connection } from "../dist/connection.js";
 import { RecordFollower } from "../dist/record.js";
 import { Router } from "../dist/router.js";
 import { BINARY, findFreePorts } from "./local-cluster.js";
@@ -76,7 +75,7 @@ test("a follower finds the end of the record around a cut link", async (context)
   const connection = Object.assign(router.getConnection(config.seeds[2]!.id)!, { seedAddress: address });
   Object.defineProperty(connection, "address", { get: () => address, set() {} });
   for (const deadline = Date.now() + 20_000; ; await sleep(100)) {
-    if (await new RecordFollower(router, {}).findEnd().catch((error) => assert.ok(Date.now() < deadline, error))) break;
+    if (await new RecordFollower(router, operatorCredential).findEnd(0).catch((error) => assert.ok(Date.now() < deadline, error))) break;
   }
 });
 
@@ -167,36 +166,25 @@ async function waitForEndCursor(): Promise<RecordCursor> {
   }
 }
 
-test("a follower does not request a page again while its connection is receiving", async (context) => {
+test("a follower of some classes gets only their changes, and learns up to when it is complete", async () => {
   const cursor = await waitForEndCursor();
-  await shop.addTrack("Slow");
-  const [setRealTimeout, exchange, readTimeouts] = [setTimeout, Connection.prototype.exchange, [] as (() => void)[]];
-  context.mock.method(globalThis, "setTimeout", (callback: () => void, delayMs: number) => {
-    if (delayMs === 60_000) readTimeouts.push(callback);
-    return setRealTimeout(callback, delayMs);
-  });
-  let [readCount, expiredCount, concurrentReadCount] = [0, 0, undefined as Promise<number> | undefined];
-  context.mock.method(Connection.prototype, "exchange", async function (this: Connection, body: Buffer) {
-    const isFirstRead = body.includes('"read":') && ++readCount === 1;
-    const response = await exchange.call(this, body);
-    if (isFirstRead) {
-      (this.firstHop ?? this).receivedByteCount += 1 << 20;
-      expiredCount = readTimeouts.length;
-      for (const expireRead of readTimeouts.splice(0)) expireRead();
-      await (concurrentReadCount = sleep(10).then(() => readCount));
-    }
-    return response;
-  });
-  await client.followRecord({ cursor, timelines: [1] }).next();
-  assert.ok(expiredCount > 0, "the read has no timer with delayMs=60000");
-  assert.equal(await concurrentReadCount, 1);
+  await shop.addArtist("DE02");
+  await shop.addTrack("Selected");
+  const turns: RecordedTurn[] = [];
+  for await (const batch of client.followRecord({ cursor, classes: ["Track"] })) {
+    turns.push(...batch.turns);
+    if (turns.length > 0 && batch.completeUntil !== null && batch.completeUntil > turns[0]!.time) break;
+  }
+  assert.deepEqual(turns[0]!.arguments, ["Selected"]);
+  assert.deepEqual(new Set(turns.flatMap((turn) => turn.changes.map((change) => change.class))), new Set(["Track"]));
+  await assert.rejects(client.followRecord({ classes: ["Trak"] }).next(), { code: "invalid_request", message: /class=Trak.*Track/ });
 });
 
 test("a follower does not continue its backlog after a rollback", async () => {
   const track = await shop.addTrack("Original");
   const renameTrack = async (title: string) => {
-    // A page has at most 1,000 turns.
-    for (let index = 0; index < 1100; index++) await track.rename(title);
+    // A page has at most 10,000 turns.
+    for (let round = 0; round < 101; round++) await Promise.all(Array.from({ length: 100 }, () => track.rename(title)));
   };
   copyDirectories("data", "copy");
   const cursor = await waitForEndCursor();

@@ -36,6 +36,7 @@ mod preload;
 mod record;
 mod record_rollback;
 mod record_search;
+mod record_transactions;
 mod rotation;
 mod salvage;
 mod salvaged_generations;

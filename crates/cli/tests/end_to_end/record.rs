@@ -543,7 +543,7 @@ async fn run_caller(
 async fn run_follower(client: &Client) -> Vec<Json> {
     let (mut cursor, mut turns, mut pending_count, mut last_count) = (RecordCursor::default(), Vec::new(), 0, 0);
     loop {
-        let mut follower = client.follow_record(cursor, None);
+        let mut follower = client.follow_record(cursor, None).with_whole_transactions(false);
         match follower.read_turns(50, Duration::from_secs(2)).await {
             Ok(batch) if batch.is_empty() && last_count > 0 && pending_count == 0 => return turns,
             Ok(batch) => {

@@ -61,6 +61,11 @@ fn follow_to_deposit(cluster: &TestCluster, mut cursor: Json, amount: u64) -> Js
     cursor
 }
 
+fn assert_empty_page(cluster: &TestCluster, cursor: &Json, expected_cursor: &Json) {
+    let (status, reply) = read_record(cluster, json!({"cursor": cursor}));
+    assert_eq!((status, &reply["turns"], &reply["cursor"]), (200, &json!([]), expected_cursor), "{reply}");
+}
+
 fn assert_refusal(cluster: &TestCluster, cursor: &Json, expected: &str) {
     let (status, reply) = read_record(cluster, json!({"cursor": cursor}));
     assert!(status == 400 && reply.to_string().contains(expected), "status={status}: {reply}");
@@ -99,7 +104,7 @@ fn a_rollback_invalidates_a_cursor_of_an_idle_vat_with_as_many_turns() {
     cluster.run(&["call", &account, "deposit", "2"]);
     let cursor = find_end(&cluster);
     wait_until_idle(&cluster);
-    assert_eq!(read_record(&cluster, json!({"cursor": cursor})), (200, json!({"turns": [], "cursor": cursor})));
+    assert_empty_page(&cluster, &cursor, &cursor);
     assert_refusal(&cluster, &discarded_cursor, "older data");
 }
 
@@ -355,7 +360,7 @@ fn a_cursor_without_epochs_gets_them_at_its_first_use() {
     let timeline = cluster.run_json(&["locate", &account])["timeline"].to_string();
     let end = find_end(&cluster);
     let cursor = json!({"positions": end["positions"]});
-    assert_eq!(read_record(&cluster, json!({"cursor": cursor})), (200, json!({"turns": [], "cursor": end})));
+    assert_empty_page(&cluster, &cursor, &end);
     assert_refusal(&cluster, &json!({"positions": {&timeline: 9000}}), "older data");
     // Release 0.3.0 cannot have read these turns, so it has read others with the same indexes.
     assert_refusal(&cluster, &json!({"positions": end["positions"], "witnesses": {"1": "AA=="}}), "older data");

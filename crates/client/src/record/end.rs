@@ -3,13 +3,14 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    mem,
     time::Duration,
 };
 
 use futures_util::future::try_join_all;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 use vatline_model::{
-    ErrorCode, Failure, NodeId, TimelineId, TimelineSet,
+    ErrorCode, Failure, IdleEnds, IdleVats, NodeId, TimelineId, TimelineSet, Timestamp,
     admin::{
         AdminRequest,
         directory::{DirectoryRequest, Location, MemberState},
@@ -17,27 +18,26 @@ use vatline_model::{
     },
 };
 
-use super::{
-    MAX_CONCURRENT_TIMELINES, NODE_TIMEOUT, POLL_INTERVAL, build_outage_error, idle::IdleReports,
-    leader_wait::LeaderWait,
-};
+pub use super::leader_wait::LeaderWait;
+use super::{MAX_CONCURRENT_TIMELINES, NODE_TIMEOUT};
 use crate::{Client, Destination, Error};
 
+pub const POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// Covers an ordinary election. [`LeaderWait`] extends it for a slow one.
-pub(super) const RETRY_TIME: Duration = Duration::from_secs(3);
+pub const RETRY_TIME: Duration = Duration::from_secs(3);
 /// How long a reader waits for prepared transactions to become turns.
-pub(super) const DECISION_TIMEOUT: Duration = Duration::from_secs(10);
+pub const DECISION_TIMEOUT: Duration = Duration::from_secs(10);
 /// A silent node loses its leaderships, so it must not hold up the other timelines for long.
-pub(super) const POLL_TIMEOUT: Duration = Duration::from_secs(1);
+pub const POLL_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// How many idle vats a reader activates at a time.
-pub(super) const MAX_ACTIVATED_VAT_COUNT: usize = 4096;
+pub const MAX_ACTIVATED_VAT_COUNT: usize = 4096;
 /// The time between two such pages in a search for the end, in which earlier ones become idle again.
 const PAGE_INTERVAL: Duration = Duration::from_secs(2);
 /// How long a reader waits for the leaders of the idle vats that it has activated. They stay active for 2.5 s.
-pub(super) const ACTIVATION_TIMEOUT: Duration = Duration::from_secs(2);
+pub const ACTIVATION_TIMEOUT: Duration = Duration::from_secs(2);
 /// How many vats a reader passes to [`Client::find_current_leaders`], so that it has used them before they are idle again.
-pub(super) const LEADER_PAGE_SIZE: usize = 1024;
+pub const LEADER_PAGE_SIZE: usize = 1024;
 
 /// Every transaction that was acknowledged before the search for this end has its turn at or before `last_index`.
 #[derive(Clone, Copy)]
@@ -53,31 +53,43 @@ impl From<&LeaderEnd> for TimelineEnd {
 }
 
 /// The combined [`LeaderEnds`] of the nodes that have answered.
-pub(super) struct ClusterEnds {
+pub struct ClusterEnds {
     pub cluster_id: String,
     /// The node with the most recent map of the cluster, which has `timeline_count` timelines.
     pub map_node: NodeId,
     pub timeline_count: u32,
     pub ends: BTreeMap<TimelineId, LeaderEnd>,
     pub idle_reports: IdleReports,
+    pub answered_nodes: Vec<NodeId>,
+    /// The earliest [`LeaderEnds::earliest_running_time`].
+    pub earliest_running_time: Timestamp,
     /// An active member that has not answered. It may lead a vat that is missing in the maps of the others.
     pub active_node_failure: Option<(NodeId, Error)>,
 }
 
+/// One item for each node that has answered.
+pub struct IdleReports(pub Vec<(IdleVats, Vec<IdleEnds>)>);
+
+impl IdleReports {
+    pub fn list_idle_vats(&self) -> TimelineSet {
+        IdleVats::find_confirmed(self.0.iter().map(|(idle_vats, _)| idle_vats))
+    }
+}
+
 /// Waits until one leadership has committed the turns of all transactions that it had in progress at `initial`.
-struct EndWait {
+pub struct EndWait {
     initial: LeaderEnd,
     /// The last recorded turn, when no attempt of `initial` was prepared any longer.
     required_index: Option<u64>,
 }
 
 impl EndWait {
-    fn new(initial: LeaderEnd) -> Self {
+    pub fn new(initial: LeaderEnd) -> Self {
         Self { initial, required_index: None }
     }
 
     /// Returns true if the wait has ended.
-    fn handle_end(&mut self, end: LeaderEnd) -> bool {
+    pub fn handle_end(&mut self, end: LeaderEnd) -> bool {
         // A later leader can lack the pending turns, and have their attempts prepared.
         if end.term != self.initial.term {
             *self = Self::new(end);
@@ -90,11 +102,15 @@ impl EndWait {
     }
 }
 
-pub(super) fn describe_unknown_end(timeline: TimelineId, cause: &str) -> Error {
+pub fn build_outage_error(message: String) -> Error {
+    Error::Refused(Failure::new(ErrorCode::TimelineUnavailable, message))
+}
+
+pub fn describe_unknown_end(timeline: TimelineId, cause: &str) -> Error {
     build_outage_error(format!("timeline={timeline} may have further turns: {cause}"))
 }
 
-pub(super) fn describe_missing_leader(timeline: TimelineId) -> Error {
+pub fn describe_missing_leader(timeline: TimelineId) -> Error {
     describe_unknown_end(timeline, "no majority has confirmed a leader")
 }
 
@@ -110,7 +126,7 @@ impl Client {
 
     /// Returns the epochs of the turns that `timeline` has committed from `from_index` on. It asks `likely_leader` first,
     /// and waits for an election.
-    pub(super) async fn find_epoch_ends(
+    pub(crate) async fn find_epoch_ends(
         &self,
         timeline: TimelineId,
         from_index: u64,
@@ -152,7 +168,8 @@ impl Client {
         Ok(())
     }
 
-    pub(super) async fn list_epoch_ends(
+    #[doc(hidden)]
+    pub async fn list_epoch_ends(
         &self,
         leader: NodeId,
         timeline: TimelineId,
@@ -166,7 +183,8 @@ impl Client {
 
     /// Returns ends that cover every transaction of `timelines`, or else of any vat, that was acknowledged before. It takes a
     /// few requests for each node, however many vats there are.
-    pub(super) async fn find_record_end(
+    #[doc(hidden)]
+    pub async fn find_record_end(
         &self,
         timelines: Option<&[TimelineId]>,
         leader_timeout: Duration,
@@ -181,7 +199,7 @@ impl Client {
             map_node = Some(current.map_node);
             if next_page_time.is_some() {
                 // A confirmation is a use, which would keep the finished vats active.
-                let pending = std::mem::take(&mut current.ends).into_keys().filter(|vat| !ends.contains_key(vat));
+                let pending = mem::take(&mut current.ends).into_keys().filter(|vat| !ends.contains_key(vat));
                 let pending = Vec::from_iter(pending);
                 if !pending.is_empty() {
                     current.ends = self.poll_ends(Some(&pending), true, map_node).await?.ends;
@@ -189,7 +207,7 @@ impl Client {
             }
             let uncovered_vats: TimelineSet =
                 current.idle_reports.list_idle_vats().iter().filter(|vat| !ends.contains_key(vat)).collect();
-            if uncovered_vats.len() < std::mem::replace(&mut idle_count, uncovered_vats.len()) {
+            if uncovered_vats.len() < mem::replace(&mut idle_count, uncovered_vats.len()) {
                 (progress_time, leader_wait) = (Instant::now(), LeaderWait::new(leader_timeout));
             }
             if next_page_time.is_none_or(|time| time <= Instant::now()) {
@@ -222,7 +240,8 @@ impl Client {
 
     /// Asks the nodes that can lead `timelines`, or else any vat. `map_node` is that of the previous poll, if that lacked a
     /// timeline. It fails if no node answers, or if one of `timelines` does not exist.
-    pub(super) async fn poll_ends(
+    #[doc(hidden)]
+    pub async fn poll_ends(
         &self,
         timelines: Option<&[TimelineId]>,
         is_confirmed: bool,
@@ -240,7 +259,10 @@ impl Client {
                 Err(_) => {}
             }
         }
-        let idle_reports = IdleReports::take_from(&mut replies);
+        let take_report = |reply: &mut LeaderEnds| (mem::take(&mut reply.idle_vats), mem::take(&mut reply.idle_ends));
+        let idle_reports = IdleReports(replies.iter_mut().map(take_report).collect());
+        let answered_nodes = replies.iter().map(|reply| reply.node).collect();
+        let earliest_running_time = replies.iter().map(|reply| reply.earliest_running_time).min().unwrap_or_default();
         // A leader that has not yet noticed its successor reports the timeline too.
         let mut ends: Vec<_> = replies.iter_mut().flat_map(|reply| reply.ends.drain(..)).collect();
         ends.sort_by_key(|end| end.term);
@@ -253,11 +275,21 @@ impl Client {
         if let Some(&highest) = timelines.into_iter().flatten().max() {
             self.require_timeline(highest, timeline_count).await?;
         }
-        Ok(ClusterEnds { cluster_id, map_node, timeline_count, ends, idle_reports, active_node_failure })
+        Ok(ClusterEnds {
+            cluster_id,
+            map_node,
+            timeline_count,
+            ends,
+            idle_reports,
+            answered_nodes,
+            earliest_running_time,
+            active_node_failure,
+        })
     }
 
     /// Gets the first of `vats` a leader, whose end a later poll reports.
-    pub(super) async fn activate_vats(&self, vats: &TimelineSet, map_node: NodeId) -> Result<(), Error> {
+    #[doc(hidden)]
+    pub async fn activate_vats(&self, vats: &TimelineSet, map_node: NodeId) -> Result<(), Error> {
         let vats = Vec::from_iter(vats.iter().take(MAX_ACTIVATED_VAT_COUNT));
         if !vats.is_empty() {
             self.poll_ends(Some(&vats), false, Some(map_node)).await?;
@@ -267,10 +299,14 @@ impl Client {
 
     /// Activates `vats`, which may have become idle since a poll, and returns the leaders that they have within
     /// [`ACTIVATION_TIMEOUT`], or after their slow elections. Consecutive calls activate vats no faster than a search for the end.
-    pub(super) async fn find_current_leaders(
-        &self,
-        vats: &[TimelineId],
-    ) -> Result<BTreeMap<TimelineId, NodeId>, Error> {
+    #[doc(hidden)]
+    pub async fn find_current_leaders(&self, vats: &[TimelineId]) -> Result<BTreeMap<TimelineId, NodeId>, Error> {
+        Ok(self.find_current_ends(vats).await?.into_iter().map(|(vat, end)| (vat, end.leader)).collect())
+    }
+
+    /// Like [`Self::find_current_leaders`]. No majority has confirmed the ends.
+    #[doc(hidden)]
+    pub async fn find_current_ends(&self, vats: &[TimelineId]) -> Result<BTreeMap<TimelineId, LeaderEnd>, Error> {
         let start_time = Instant::now();
         let mut leader_wait = LeaderWait::new(ACTIVATION_TIMEOUT);
         let mut found = self.poll_ends(Some(vats), false, None).await?;
@@ -283,18 +319,19 @@ impl Client {
             sleep(POLL_INTERVAL).await;
             found = self.poll_ends(Some(vats), false, Some(found.map_node)).await?;
         }
-        Ok(found.ends.into_iter().map(|(vat, end)| (vat, end.leader)).collect())
+        Ok(found.ends)
     }
 
     /// Returns the reply of any node, without ends.
-    async fn describe_cluster(&self) -> Result<LeaderEnds, Error> {
+    pub(crate) async fn describe_cluster(&self) -> Result<LeaderEnds, Error> {
         let request =
             AdminRequest::Record(RecordRequest::FindEnds { timelines: Some(Vec::new()), is_confirmed: false });
         self.send_admin_request(Destination::AnyNode, &request).await
     }
 
     /// A map with `timeline_count` timelines can be stale, so it fails only if the directory confirms the absence.
-    pub(super) async fn require_timeline(&self, timeline: TimelineId, timeline_count: u32) -> Result<(), Error> {
+    #[doc(hidden)]
+    pub async fn require_timeline(&self, timeline: TimelineId, timeline_count: u32) -> Result<(), Error> {
         if timeline.0 >= timeline_count
             && let Err(error) = self.list_replica_nodes(timeline).await
             && !error.is_retryable()
@@ -324,7 +361,8 @@ impl Client {
     }
 
     /// Returns one of `timelines`, or else any vat, that is in use and fails `is_covered`.
-    pub(super) async fn find_uncovered_vat(
+    #[doc(hidden)]
+    pub async fn find_uncovered_vat(
         &self,
         &ClusterEnds { map_node, timeline_count, .. }: &ClusterEnds,
         timelines: Option<&[TimelineId]>,

@@ -8,7 +8,7 @@ use vatline_model::TimelineId;
 use crate::{Client, Error};
 
 /// A wait for the leaders of some timelines, in the order of their ids.
-pub(super) struct LeaderWait {
+pub struct LeaderWait {
     timeout: Duration,
     /// The highest timeline that was awaited, and since when.
     awaited: Option<(TimelineId, Instant)>,

@@ -4,24 +4,25 @@
 //! last one, or else from any node, or else from the archive.
 
 mod cursor;
-mod end;
+pub mod end;
 mod follower;
-mod idle;
 mod leader_wait;
+pub mod messages;
 mod parts;
 mod search;
 
 use std::{collections::BTreeSet, time::Duration};
 
-pub use cursor::RecordCursor;
+pub use cursor::{RecordCursor, UnlistedVats};
 pub use end::TimelineEnd;
+use end::{POLL_INTERVAL, build_outage_error};
 pub use follower::RecordFollower;
 use futures_util::{StreamExt, stream};
 pub use search::{CallMatches, TimelineScan};
 use serde::de::DeserializeOwned;
 use tokio::time::{Instant, sleep};
 use vatline_model::{
-    ErrorCode, Failure, NodeId, TimelineId,
+    ErrorCode, NodeId, TimelineId,
     admin::{
         AdminRequest,
         directory::{DirectoryRequest, Location, MemberState, Membership},
@@ -35,7 +36,6 @@ use crate::{Client, Destination, Error, Seed};
 const NODE_TIMEOUT: Duration = Duration::from_secs(5);
 /// How long a read waits for a node that answers pings. Asking other nodes instead would multiply the work.
 const READ_TIMEOUT: Duration = Duration::from_secs(60);
-const POLL_INTERVAL: Duration = Duration::from_millis(100);
 const MAX_CONCURRENT_NODES: usize = 64;
 const MAX_CONCURRENT_TIMELINES: usize = 16;
 
@@ -45,10 +45,6 @@ pub struct FoundPage {
     pub page: RecordPage,
     /// Set if `page` is a gap that a node which does not answer may fill.
     pub outage: Option<Error>,
-}
-
-fn build_outage_error(message: String) -> Error {
-    Error::Refused(Failure::new(ErrorCode::TimelineUnavailable, message))
 }
 
 impl Client {
@@ -166,8 +162,17 @@ impl Client {
                 sleep(POLL_INTERVAL).await;
             }
         };
+        self.wait_for_node(node, send_request).await
+    }
+
+    /// Waits for `reply` while `node` answers pings.
+    async fn wait_for_node<Reply>(
+        &self,
+        node: NodeId,
+        reply: impl Future<Output = Result<Reply, Error>>,
+    ) -> Result<Reply, Error> {
         let wait_for_silence = async {
-            let mut last_ready_time = start_time;
+            let mut last_ready_time = Instant::now();
             while last_ready_time.elapsed() < NODE_TIMEOUT {
                 sleep(POLL_INTERVAL).await;
                 if self.is_node_connected(node) {
@@ -176,7 +181,7 @@ impl Client {
             }
         };
         tokio::select! {
-            reply = send_request => reply,
+            reply = reply => reply,
             () = wait_for_silence => Err(Error::Timeout { id: None, timeout: NODE_TIMEOUT }),
         }
     }

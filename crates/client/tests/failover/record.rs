@@ -10,7 +10,8 @@ use std::{
 
 use parking_lot::Mutex;
 use serde_json::json;
-use vatline_client::{ErrorCode, Failure, RecordCursor, TimelineId};
+use vatline_client::{Client, ErrorCode, Failure, RecordCursor, TimelineId};
+use vatline_follower::{Follower, Selection};
 use vatline_model::admin::{
     AdminRequest,
     directory::DirectoryRequest,
@@ -23,6 +24,12 @@ use crate::{
     LED_BY_1,
     mock::{MockCluster, Role},
 };
+
+/// Returns what a node runs for a request. The turns of the mocks belong to no transaction.
+fn create_follower(client: Client, cursor: RecordCursor, timelines: Option<Vec<TimelineId>>) -> Follower {
+    let timelines = timelines.map(FromIterator::from_iter);
+    Follower::new(client, cursor, Selection { timelines, classes: None, has_whole_transactions: false }, 1 << 20)
+}
 
 /// Node 1 has led timeline 1 in term 1, with one turn, and no majority confirms it any longer. Node 3 has acknowledged a second
 /// turn, and has failed. Node 2 commits that as the new leader once it has answered `poll_count` polls.
@@ -59,16 +66,15 @@ async fn a_deposed_leader_does_not_confirm_the_end_of_the_record() {
     let cluster = start_cluster_with_deposed_leader(2).await;
     let client = cluster.create_client();
     client.warm_connections().await.unwrap();
-    let mut follower = client.follow_record(RecordCursor::default(), Some(vec![TimelineId(1)]));
-    follower.skip_to_end().await.unwrap();
-    assert_eq!(follower.cursor().positions[&TimelineId(1)], 2);
+    let mut follower = create_follower(client, RecordCursor::default(), Some(vec![TimelineId(1)]));
+    assert_eq!(follower.skip_to_end().await.unwrap().cursor.positions[&TimelineId(1)], 2);
 }
 
 #[tokio::test]
 async fn a_deposed_leader_does_not_tell_a_follower_that_nothing_is_new() {
     let cluster = start_cluster_with_deposed_leader(u32::MAX).await;
     let cursor = serde_json::from_value(json!({"positions": {"1": 1}, "epochs": {"1": "1-1"}})).unwrap();
-    let error = cluster.create_client().follow_record(cursor, None).read_turns(1, Duration::ZERO).await.unwrap_err();
+    let error = create_follower(cluster.create_client(), cursor, None).read_page(1, Duration::ZERO).await.unwrap_err();
     assert!(error.is_retryable(), "{error}");
 }
 
@@ -126,8 +132,8 @@ async fn a_gap_is_reported_as_expired_only_if_the_leader_still_has_the_history_o
             request => handle_poll(node, request),
         }));
         let cursor = serde_json::from_value(json!({"positions": {"1": 1}, "epochs": {"1": "1-2"}})).unwrap();
-        let mut follower = cluster.create_client().follow_record(cursor, None);
-        let error = follower.read_turns(1, Duration::from_secs(60)).await.unwrap_err();
+        let mut follower = create_follower(cluster.create_client(), cursor, None);
+        let error = follower.read_page(1, Duration::from_secs(60)).await.unwrap_err();
         assert_eq!(error.code(), expected, "{error}");
     }
 }
@@ -137,10 +143,10 @@ async fn a_follower_refuses_unknown_timelines_in_a_list_of_any_length() {
     let cluster = start_cluster_with_deposed_leader(0).await;
     for timeline_count in [0, 1, 70] {
         let timelines = (9000..).take(timeline_count).map(TimelineId).collect();
-        let mut follower = cluster.create_client().follow_record(RecordCursor::default(), Some(timelines));
+        let mut follower = create_follower(cluster.create_client(), RecordCursor::default(), Some(timelines));
         let expected = if timeline_count == 0 { Ok(()) } else { Err(ErrorCode::InvalidRequest) };
-        assert_eq!(follower.read_turns(1, Duration::ZERO).await.map(drop).map_err(|error| error.code()), expected);
-        assert_eq!(follower.skip_to_end().await.map_err(|error| error.code()), expected);
+        assert_eq!(follower.read_page(1, Duration::ZERO).await.map(drop).map_err(|error| error.code()), expected);
+        assert_eq!(follower.skip_to_end().await.map(drop).map_err(|error| error.code()), expected);
     }
 }
 
@@ -173,15 +179,17 @@ async fn search_for_the_end_confirms_each_activated_vat_once() {
         }
         _ => Err(Failure::new(ErrorCode::InvalidRequest, "refused by the mock")),
     }));
-    let mut follower = cluster.create_client().follow_record(RecordCursor::default(), None);
-    follower.skip_to_end().await.unwrap();
-    assert_eq!((follower.cursor().positions.len(), confirmation_count.load(Ordering::Relaxed)), (6000, 6000));
+    let mut follower = create_follower(cluster.create_client(), RecordCursor::default(), None);
+    let cursor = follower.skip_to_end().await.unwrap().cursor;
+    assert_eq!((cursor.positions.len(), confirmation_count.load(Ordering::Relaxed)), (6000, 6000));
 }
 
 const ACTIVATED_VAT_COUNT: u32 = 100;
 
 #[derive(Default)]
 struct Activity {
+    /// While it is set, node 1 still leads all vats.
+    is_first_leader_active: bool,
     /// Node 2 leads these.
     activated_vats: TimelineSet,
     /// The requests for epochs and the checks of positions that have found no leader.
@@ -194,9 +202,9 @@ async fn start_cluster_with_deactivated_vats() -> (MockCluster, Arc<Mutex<Activi
     let (members, activity) = (cluster.describe_members(), Arc::new(Mutex::new(Activity::default())));
     let shared_activity = activity.clone();
     cluster.state.lock().admin_handler = Some(Box::new(move |node, request| {
-        let Activity { activated_vats, idle_request_count } = &mut *shared_activity.lock();
+        let Activity { is_first_leader_active, activated_vats, idle_request_count } = &mut *shared_activity.lock();
         let mut check_leadership = |vat| {
-            let is_leader = node == 2 && activated_vats.contains(vat);
+            let is_leader = if *is_first_leader_active { node == 1 } else { node == 2 && activated_vats.contains(vat) };
             *idle_request_count += usize::from(!is_leader);
             is_leader
         };
@@ -258,19 +266,21 @@ fn create_lagging_cursor() -> RecordCursor {
 #[tokio::test]
 async fn skip_to_end_verifies_a_cursor_in_vats_that_have_become_idle() {
     let (cluster, _) = start_cluster_with_deactivated_vats().await;
-    let mut follower = cluster.create_client().follow_record(create_lagging_cursor(), None);
-    follower.skip_to_end().await.unwrap();
-    assert_eq!(Vec::from_iter(follower.cursor().positions.values().copied()), [2; ACTIVATED_VAT_COUNT as usize]);
+    let mut follower = create_follower(cluster.create_client(), create_lagging_cursor(), None);
+    let cursor = follower.skip_to_end().await.unwrap().cursor;
+    assert_eq!(Vec::from_iter(cursor.positions.values().copied()), [2; ACTIVATED_VAT_COUNT as usize]);
 }
 
 #[tokio::test]
 async fn slow_follower_finds_the_new_leaders_of_its_backlogs() {
-    let (cluster, _) = start_cluster_with_deactivated_vats().await;
-    let mut follower = cluster.create_client().follow_record(create_lagging_cursor(), None);
+    let (cluster, activity) = start_cluster_with_deactivated_vats().await;
+    let mut follower = create_follower(cluster.create_client(), create_lagging_cursor(), None);
+    activity.lock().is_first_leader_active = true;
     // This step polls the ends, and leaves the backlogs of all vats but one.
-    assert!(follower.read_turns(1, Duration::ZERO).await.unwrap_err().is_retryable());
+    assert_eq!(follower.read_page(1, Duration::ZERO).await.unwrap().turns.len(), 1);
+    activity.lock().is_first_leader_active = false;
     tokio::time::sleep(Duration::from_millis(2100)).await;
-    assert_eq!(follower.read_turns(10, Duration::ZERO).await.unwrap().len(), 10);
+    assert_eq!(follower.read_page(99, Duration::ZERO).await.unwrap().turns.len(), 99);
 }
 
 #[tokio::test]

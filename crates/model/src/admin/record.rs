@@ -1,5 +1,7 @@
 //! The operator requests that read one node's part of the record, and their replies. No turn in one has a token.
 
+use std::collections::BTreeSet;
+
 use serde::{Deserialize, Deserializer, Serialize};
 use serde_json::value::RawValue;
 
@@ -24,6 +26,10 @@ pub enum RecordRequest {
     VerifyPositions { checks: Vec<PositionCheck> },
     /// Answered with [`EpochEnds`] when a majority has confirmed the leadership, or with `null` if the node does not lead.
     ListEpochs { timeline: TimelineId, from_index: u64 },
+    /// Answered with [`IdleTurns`]. It activates none of `vats`.
+    ListIdleTurns { vats: crate::TimelineSet },
+    /// Answered with the names of the classes that are or were deployed, as far as the node has loaded them.
+    ListClasses,
     /// Answered with a [`RecordPage`] from the node's memory and disk.
     Read(PageRequest),
     /// Answered with a [`RecordPage`] from the archive.
@@ -100,6 +106,9 @@ pub struct PageRequest {
     /// The page has only these turns. Without them, its turns are [unverified](RecordedTurn::is_unverified).
     #[serde(default)]
     pub epoch_ends: Option<EpochEnds>,
+    /// The turns have only the changes of objects of these classes.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub classes: Option<BTreeSet<String>>,
 }
 
 impl PageRequest {
@@ -128,6 +137,12 @@ impl EpochEnds {
         let (earlier, later) = self.0.split_at(self.0.partition_point(|end| end.index < turn.index));
         let end = later.first().into_iter().chain(earlier.iter().rev()).find(|end| end.epoch == turn.epoch);
         end.map_or(0, |end| end.index.min(turn.index))
+    }
+
+    /// `index` must be 0, or in the range that these ends cover.
+    pub fn get_turn(&self, index: u64) -> TurnId {
+        let end = self.0.get(self.0.partition_point(|end| end.index < index)).filter(|_| index > 0);
+        TurnId { index, epoch: end.map_or(0, |end| end.epoch) }
     }
 
     pub fn get_last_turn(&self) -> TurnId {
@@ -211,6 +226,17 @@ pub struct LeaderEnds {
     pub idle_vats: crate::IdleVats,
     #[serde(default)]
     pub idle_ends: Vec<crate::IdleEnds>,
+    /// No call that the node runs, now or later, has an earlier [`RecordedTurn::timestamp`].
+    #[serde(default)]
+    pub earliest_running_time: Timestamp,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct IdleTurns {
+    /// All that are idle on the node.
+    pub idle_vats: crate::IdleVats,
+    /// For the requested ones among them, the last turn and the [`LeaderEnd::clock`].
+    pub turns: Vec<(TimelineId, TurnId, Timestamp)>,
 }
 
 /// Where a timeline ends, according to its leader.
@@ -221,6 +247,9 @@ pub struct LeaderEnd {
     pub term: u64,
     /// The last committed turn.
     pub last_turn: TurnId,
+    /// No committed turn has a higher [`RecordedTurn::clock`].
+    #[serde(default)]
+    pub clock: Timestamp,
     /// See [`ReplicaProgress::pending_turn_count`].
     pub pending_turn_count: u64,
     /// The earliest and the latest start of the prepared attempts. They have no turn yet, and may have been acknowledged.
@@ -354,6 +383,13 @@ pub struct RecordedTurn {
     pub is_unverified: bool,
 }
 
+impl RecordedTurn {
+    /// Returns false if no other turn has the same `transaction`, which then ends in a timeline and an index instead of a tag.
+    pub fn can_have_other_turns(&self) -> bool {
+        self.transaction.matches('-').count() == 1
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum TurnKind {
@@ -386,6 +422,9 @@ pub struct Change {
     /// The field's earlier value, if it had one of at most 32 bytes.
     #[serde(default, skip_serializing_if = "Option::is_none", deserialize_with = "deserialize_present")]
     pub previous: Option<JsonText>,
+    /// What the turn has added to a `Counter`, unless it has assigned the field.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub delta: Option<i64>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

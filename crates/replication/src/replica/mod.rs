@@ -98,7 +98,7 @@ pub(crate) struct Replica {
     unremoved_leader_id: Cell<u64>,
     survey: Option<Box<survey::Survey>>,
     /// Present exactly while the replica is idle.
-    idle_state: Option<IdleState>,
+    pub idle_state: Option<IdleState>,
     election: ElectionTimer,
     stream: steady_state::Stream,
     pub raft: Raft<EntryLog>,

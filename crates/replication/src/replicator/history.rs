@@ -4,8 +4,8 @@
 use std::{mem, sync::Arc};
 
 use vatline_model::{
-    IdleEnds, Key, TimelineId, TimelineSet, Timestamp,
-    admin::record::{EpochEnds, LeaderEnd, PositionCheck, ReplicaProgress, TurnId, Verification},
+    IdleEnds, Key, TimelineId, TimelineSet, Timelines, Timestamp,
+    admin::record::{EpochEnds, IdleTurns, LeaderEnd, PositionCheck, ReplicaProgress, TurnId, Verification},
 };
 
 use super::Replicator;
@@ -118,10 +118,10 @@ impl Replicator {
     pub fn find_leader_end(&mut self, timeline: TimelineId) -> Option<LeaderEnd> {
         let replica = self.replicas.get_mut(&timeline)?;
         let (term, turn_count) = (replica.raft.term, replica.log().applied.turn_count);
-        let pending_turn_count = count_pending_turns(replica);
+        let (clock, pending_turn_count) = (replica.log().applied.clock, count_pending_turns(replica));
         let leader = replica.leader.as_deref_mut().filter(|leader| leader.is_serving)?;
         let (last_turn, leader) = (leader.find_turn_id(&mut self.context, turn_count)?, self.context.config.node);
-        Some(LeaderEnd { timeline, leader, term, last_turn, pending_turn_count, prepared_range: None })
+        Some(LeaderEnd { timeline, leader, term, last_turn, clock, pending_turn_count, prepared_range: None })
     }
 
     /// The result holds only once a majority has confirmed the leadership.
@@ -161,6 +161,19 @@ impl Replicator {
     pub fn iter_turn_counts(&self) -> impl Iterator<Item = (TimelineId, u64)> {
         let counts = self.replicas().map(|status| (status.timeline, status.turn_count));
         counts.filter(|(_, turn_count)| *turn_count > 0)
+    }
+
+    pub fn list_idle_turns(&self, vats: &TimelineSet) -> IdleTurns {
+        let idle_vats = self.list_idle_vats();
+        let find_turn = |vat| {
+            let (applied, state) = match self.replicas.get(&vat) {
+                Some(replica) => (&replica.log().applied, replica.idle_state?),
+                None => self.unloaded_replicas.get(&vat).map(|replica| (&replica.applied, replica.idle_state))?,
+            };
+            Some((vat, TurnId { index: applied.turn_count, epoch: state.last_epoch }, applied.clock))
+        };
+        let turns = idle_vats.0.iter().flat_map(|(_, idle)| Vec::from_iter((idle & vats).iter())).filter_map(find_turn);
+        IdleTurns { turns: turns.collect(), idle_vats }
     }
 
     /// Groups the idle replicas by their number of turns.

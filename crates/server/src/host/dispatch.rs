@@ -2,6 +2,7 @@
 
 use std::time::Instant;
 
+use vatline_client::record_messages::FollowMessage;
 use vatline_model::{
     ConnectionId, ErrorCode, Failure, NodeId,
     admin::{AdminRequest, server::ServerRequest},
@@ -27,6 +28,8 @@ pub enum HostRequest {
     GetNodeReport,
     GetSecretsReport,
     InstallSecrets(String),
+    /// It shows only what further operator requests return, for which the nodes confirm their secrets.
+    FollowRecord(String),
     Refuse(Failure),
 }
 
@@ -108,6 +111,9 @@ impl<S: Shards> Dispatcher<'_, S> {
                 };
                 *body = request;
                 return Ok(Route::Shard(shard.shard_index()));
+            }
+            RequestBody::Admin(json) if is_operator && json.starts_with(FollowMessage::PREFIX) => {
+                return Err(HostRequest::FollowRecord(std::mem::take(json)));
             }
             RequestBody::Admin(_) if is_operator => match parse_admin_request(body, LONG_REQUEST_PREFIXES) {
                 Some(AdminRequest::GetNodeReport) => return Err(HostRequest::GetNodeReport),

@@ -40,6 +40,8 @@ pub enum HostInput {
     GetReport(oneshot::Sender<serde_json::Value>),
     /// See [`Notice::ConfirmSecrets`].
     ConfirmSecrets(oneshot::Sender<bool>),
+    /// Answers a [`HostRequest::FollowRecord`].
+    Respond(ConnectionId, Box<Response>),
     BeginShutdown,
     /// The HTTP server has answered its last request.
     HttpStopped,
@@ -67,6 +69,7 @@ struct Host {
     secrets_flags: [bool; 3],
     /// Operator requests that are answered once the transport is no longer borrowed.
     requests: Vec<(ConnectionId, u64, HostRequest)>,
+    follow_requests: tokio::sync::mpsc::UnboundedSender<crate::http::LibraryRequest>,
     reports: Reports,
     inbox: Inbox<HostInput>,
     shutdown: Shutdown,
@@ -169,6 +172,7 @@ impl Host {
         match input {
             HostInput::GetReport(sender) => self.reports.start_collection(shards, Requester::Channel(sender)),
             HostInput::ConfirmSecrets(sender) => shards.send_notice(0, Notice::ConfirmSecrets(sender)),
+            HostInput::Respond(connection, response) => self.transport.send_response(connection, &response),
             HostInput::BeginShutdown if self.shutdown.deadline.is_none() => {
                 tracing::info!("handing over leaderships");
                 self.shutdown.deadline = Some(Instant::now() + SHUTDOWN_TIMEOUT);
@@ -243,6 +247,11 @@ impl Host {
                     // Each shard then has the secrets before it reports.
                     self.poll_secrets(shards);
                     self.requests.push((connection, request_id, next_request));
+                    continue;
+                }
+                HostRequest::FollowRecord(json) => {
+                    // It fails only while the node stops, which closes the connection.
+                    _ = self.follow_requests.send((connection, request_id, json));
                     continue;
                 }
                 HostRequest::Refuse(failure) => {

@@ -32,6 +32,7 @@ pub struct HostPlan {
     /// Bound, and not listening yet.
     pub node_socket: Socket,
     pub console: ConsoleLog,
+    pub follow_requests: tokio::sync::mpsc::UnboundedSender<crate::http::LibraryRequest>,
 }
 
 /// Wakes the host's event loop. That exists only after recovery, and nothing waits before.
@@ -91,7 +92,7 @@ impl HostPlan {
         reports: Reports,
         stored_version: Arc<StoredVersion>,
     ) -> anyhow::Result<Host> {
-        let Self { config, mut secrets, node_socket, .. } = self;
+        let Self { config, mut secrets, node_socket, follow_requests, .. } = self;
         secrets.attach_data_directory(&config)?;
         let listener = start_listening(node_socket, config.get_listen_address())?;
         let (tls, operator_digests) = (secrets.tls().clone(), secrets.secrets().operator_digests.clone());
@@ -106,6 +107,7 @@ impl HostPlan {
             has_stored_replica: false,
             secrets_flags: [false; 3],
             requests: Vec::new(),
+            follow_requests,
             reports,
             inbox: waker.create_inbox(),
             shutdown: Shutdown::default(),

@@ -25,11 +25,12 @@ use axum::{
     routing::{get, post},
 };
 pub use listener::serve_http;
+pub use record::{LibraryRequest, serve_libraries};
 pub use results::ResultDocument;
 use tokio::sync::{Semaphore, watch};
 use vatline_model::{ErrorCode, Failure, MemoryBudget};
 
-use self::{monitoring::ResponseCounts, record::OperatorClients, watches::WatchLimits};
+use self::{monitoring::ResponseCounts, record::Followers, watches::WatchLimits};
 use crate::{
     config::{AllowedOrigin, Config},
     host::HostInput,
@@ -40,7 +41,7 @@ use crate::{
 /// The state that all handlers share.
 pub struct Gateway {
     secrets: watch::Receiver<Arc<HttpSecrets>>,
-    operators: OperatorClients,
+    followers: Followers,
     inbox: Inbox<HostInput>,
     /// One permit per byte of the bodies of running requests.
     body_budget: Semaphore,
@@ -61,7 +62,7 @@ impl Gateway {
         let body_budget = Semaphore::new(body::MAX_TOTAL_BODY_BYTES);
         Self {
             secrets,
-            operators: OperatorClients::default(),
+            followers: Followers::new(&memory),
             inbox,
             watch_limits: WatchLimits::new(&memory),
             allowed_origins: config.http.allowed_origins.clone(),
@@ -77,8 +78,7 @@ impl Gateway {
     }
 }
 
-pub fn build_router(gateway: Gateway, web_console: Router) -> Router {
-    let gateway = Arc::new(gateway);
+pub fn build_router(gateway: Arc<Gateway>, web_console: Router) -> Router {
     let confirm_credential =
         axum::middleware::map_request_with_state(gateway.clone(), credential::confirm_unknown_credential);
     let openapi_document = ([(header::CONTENT_TYPE, "application/json")], include_str!("openapi.json"));

@@ -98,6 +98,7 @@ fn is_diagnostic(request: &AdminRequest) -> bool {
                 | RecordRequest::FindEnds { .. }
                 | RecordRequest::VerifyPositions { .. }
                 | RecordRequest::ListEpochs { .. }
+                | RecordRequest::ListIdleTurns { .. }
         ) | AdminRequest::Replication(ReplicationRequest::DescribeReplica { .. })
             | AdminRequest::DescribeDisk
             | AdminRequest::Transaction(TransactionRequest::ListPrepared { .. } | TransactionRequest::CountDeadLetters)

@@ -193,6 +193,11 @@ impl Executor {
         self.waiting.values().map(|transaction| transaction.get_root())
     }
 
+    /// Returns the earliest time that a call can still commit with. One that has not run gets its time when it does.
+    pub fn find_earliest_call_time_ms(&self) -> Option<u64> {
+        self.waiting.values().filter(|waiting| !waiting.is_query()).map(|call| call.invocation.wall_time_ms).min()
+    }
+
     pub fn has_resumed_turn(&self) -> bool {
         !self.resumed.is_empty() || self.limits.find_ready_resource(|_| false).is_some()
     }
