@@ -21,7 +21,7 @@ use crate::{
     read_order::{Validation, ValidationRequest},
     relay::Packet,
     snapshot::{SnapshotRequest, Validity},
-    stream::{BranchReply, BranchRequest, EncodedSubmission, Submission},
+    stream::{BranchReply, BranchRequest, EncodedSubmission, Prediction, Submission},
 };
 
 /// A larger reply would delay the other messages of a relay.
@@ -115,6 +115,11 @@ pub(crate) enum SequencerRequest {
     Submit(Arc<Submission>),
     /// From a root other than the sequencer.
     SubmitEncoded(EncodedSubmission),
+    /// The call will not use the position that `attempt` has got.
+    ReleasePosition {
+        priority: Priority,
+        attempt: AttemptId,
+    },
     /// Answers [`MirrorRequest::Invite`].
     OfferMirror {
         mirror: MirrorId,
@@ -239,6 +244,15 @@ pub(crate) enum Reply {
     },
     /// Answers a submission that names an earlier stream.
     CurrentStream(Arc<Stream>),
+    /// An older transaction waits for a branch of the attempt.
+    Contested {
+        attempt: AttemptId,
+    },
+    /// Answers a submission whose root has an outdated rank of a row of the sequencer.
+    HotRows {
+        timeline: TimelineId,
+        hot_rows: Vec<HotRow>,
+    },
     /// Accompanies the replies of a leader with long queues.
     Load {
         resource: Resource,
@@ -323,6 +337,8 @@ pub(crate) struct HotRow {
     pub columns: Vec<Key>,
     /// A recent copy, if the row is small. It is enough to discover which other rows a transaction needs.
     pub row: Option<Row>,
+    /// See [`crate::stream::UseRank::level`].
+    pub use_level: u8,
     pub stream: Arc<Stream>,
 }
 
@@ -342,6 +358,8 @@ pub(crate) struct Prepare {
 pub(crate) enum Refusal {
     /// These rows are locked or have changed, each with whether it is hot. Empty if only a range has.
     Conflict(Vec<(Key, bool)>),
+    /// Like `Conflict`, for an attempt outside any stream that a branch of this one blocks.
+    StreamConflict(Arc<Stream>, Vec<(Key, bool)>),
     OutboxFull {
         destination: TimelineId,
     },
@@ -351,6 +369,8 @@ pub(crate) enum Refusal {
     Unready,
     /// On these rows, the transaction needs cells that its branches have not locked.
     Uncovered(Vec<(RowAddress, Row)>),
+    /// Likewise, on the rows that the sequencer expects at the transaction's turn.
+    Predicted(Box<Prediction>),
     /// The transaction needs more bytes or time than a batch has.
     TooLarge,
 }

@@ -411,8 +411,7 @@ fn calls_whose_upgrade_fails_abort_within_their_stream() -> TestResult {
 
 /// A prediction makes such a search if its copy of the hot row is stale, as after a deploy, and points to items that are taken.
 #[test]
-#[should_panic(expected = "the call has left its stream")]
-fn known_issue_call_whose_prediction_searches_the_vat_of_its_sequencer_stays_in_its_stream() {
+fn call_whose_prediction_searches_the_vat_of_its_sequencer_stays_in_its_stream() {
     let mut simulation = start_cluster().unwrap();
     count_executions(&mut simulation, &[append(A, 0)], 60).unwrap();
     // Without prefetches, each read takes a round trip.

@@ -53,7 +53,7 @@ pub(crate) enum Resource {
     Commits(TimelineId),
     /// The same thread, for queries.
     Reads(TimelineId),
-    /// The reservations in a timeline, which only a call with a conflict needs.
+    /// The reservations in a timeline, which only a call that has a conflict and can join no stream needs.
     Locks(TimelineId),
 }
 
@@ -223,11 +223,6 @@ impl Limits {
         let utilization = f64::from(self.get_slot_count(resource)) / self.get_size(resource);
         let has_queue = || self.limits.get(&resource).is_some_and(|limit| limit.queue.len() > 0);
         (utilization >= 1.0 || has_queue()).then_some(utilization)
-    }
-
-    /// Returns true from a load above the target until its reports end.
-    pub fn is_loaded(&self, resource: Resource) -> bool {
-        self.limits.get(&resource).is_some_and(|limit| limit.loaded_until.is_some())
     }
 
     pub fn has_room(&self, resource: Resource) -> bool {

@@ -139,18 +139,3 @@ fn busiest_vat_gets_no_load_for_the_commits_of_other_vats() {
     thread.record_requests(LEADER, 1500);
     assert!(thread.get_load(LEADER) > Load::SEVERE && thread.get_load(Resource::Turns) < Load::TARGET);
 }
-
-#[test]
-fn turns_have_a_shorter_target_for_a_second_after_a_lock_queue() {
-    let mut thread = ThreadLoad::default();
-    let run_steps = |thread: &mut ThreadLoad, step_count| {
-        for _ in 0..step_count {
-            thread.record_own_work((100, 100));
-            thread.record_step(Duration::from_millis(20));
-        }
-        [Resource::Turns, Resource::Node].map(|resource| thread.get_load(resource) > Load::TARGET)
-    };
-    assert_eq!(run_steps(&mut thread, 2), [false, false]);
-    thread.record_lock_queue();
-    assert_eq!([49, 1].map(|step_count| run_steps(&mut thread, step_count)), [[true, false], [false, false]]);
-}

@@ -15,10 +15,6 @@ use crate::{
 
 /// Longer steps form larger batches, but a commit takes about a dozen, and must end before its recovery timeout.
 const TARGET_STEP_TIME: Duration = Duration::from_millis(25);
-/// The target for new turns while locks have a queue. A lock is held for a dozen steps, so only shorter steps let it serve more.
-const CONTENDED_STEP_TIME: Duration = Duration::from_millis(12);
-/// That target applies for this much time of the thread. Otherwise it would end with the queues that it prevents.
-const CONTENTION_LIFETIME: Duration = Duration::from_secs(1);
 /// Its execution, and then its commit and answer. The queue of turns refuses all kinds of requests alike, so it should react first.
 const REQUESTS_PER_TURN: u32 = 2;
 /// A fetch and a prepare.
@@ -61,8 +57,6 @@ pub(crate) struct ThreadLoad {
     max_request_count: u32,
     /// The time of the steps since `request_counts` were halved.
     window_time: Duration,
-    /// The time of the steps that may pass until [`CONTENDED_STEP_TIME`] no longer applies.
-    contended_time: Duration,
     /// The reports of the current step.
     reports: FxHashSet<(NodeId, Resource)>,
 }
@@ -71,7 +65,6 @@ impl ThreadLoad {
     pub fn record_step(&mut self, duration: Duration) {
         self.step_times = [duration, self.step_times[0]];
         self.reports.clear();
-        self.contended_time = self.contended_time.saturating_sub(duration);
         self.window_time += duration;
         if self.window_time >= WORK_HALF_LIFE {
             (self.window_time, self.max_request_count) = (Duration::ZERO, self.max_request_count / 2);
@@ -92,22 +85,15 @@ impl ThreadLoad {
         self.record_requests(Resource::Node, slot_count * REQUESTS_PER_SLOT);
     }
 
-    /// Records that a reservation of this root has waited for longer than its target.
-    pub fn record_lock_queue(&mut self) {
-        self.contended_time = CONTENTION_LIFETIME;
-    }
-
     /// One long step is a stall, and no standing queue.
     pub fn get_load(&self, resource: Resource) -> Load {
         // No load below `Load::MIN_REPORTED` has an effect.
-        if self.step_times[0].min(self.step_times[1]) < const { CONTENDED_STEP_TIME.checked_div(2).unwrap() } {
+        if self.step_times[0].min(self.step_times[1]) < const { TARGET_STEP_TIME.checked_div(2).unwrap() } {
             return Load::default();
         }
         let count = self.request_counts.get(&resource).copied().unwrap_or(0);
         let share = f64::from(count) / f64::from(self.max_request_count.max(1));
-        let is_contended = resource == Resource::Turns && !self.contended_time.is_zero();
-        let target = if is_contended { CONTENDED_STEP_TIME } else { TARGET_STEP_TIME };
-        Load::from_delay(self.step_times[0].min(self.step_times[1]).mul_f64(share), target)
+        Load::from_delay(self.step_times[0].min(self.step_times[1]).mul_f64(share), TARGET_STEP_TIME)
     }
 }
 

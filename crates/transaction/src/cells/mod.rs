@@ -16,6 +16,6 @@ pub use fetched::{Fetched, Needs};
 pub(crate) use footprint::*;
 pub(crate) use growth::{SIZE_COLUMN, can_grow};
 pub(crate) use parts::PartCursor;
-pub(crate) use scan::overlay_scan;
+pub(crate) use scan::{OverlaidScan, overlay_scan};
 pub(crate) use vatline_model::MAX_SCAN_BYTES;
 pub(crate) use workspace::{RowSource, Workspace, WorkspaceTurn, get_channel_lock_key};

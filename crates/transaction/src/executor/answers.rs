@@ -142,7 +142,7 @@ impl Executor {
             self.acknowledge_results(context, transaction.get_root(), *session, acknowledged_numbers);
         }
         if !is_decided {
-            self.undecided_calls.record_call(context.host.now.monotonic, &transaction, is_overload);
+            self.undecided_calls.record_call(context.host.now.monotonic, &transaction);
         }
         self.resume_repeats(&transaction);
         if !transaction.is_in_doubt() {

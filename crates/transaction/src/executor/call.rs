@@ -3,23 +3,16 @@
 use std::{sync::Arc, time::Duration};
 
 use vatline_commit::stream::Stream;
-use vatline_model::TransactionId;
+use vatline_model::{RowAddress, TransactionId};
 
+use super::predictions::HeldPosition;
 use super::stages::Stage;
 use crate::{
-    Requester,
-    admission::ByteShare,
-    cells::Footprints,
-    claim::Claim,
-    outcomes::Verdict,
-    stream::{BranchSnapshot, PreparedBranch, Submission},
+    Requester, admission::ByteShare, cells::Footprints, claim::Claim, outcomes::Verdict, stream::Submission,
     wire::TaskId,
 };
 
-/// A call with this many wrong predictions commits alone, and locks its hot rows like any others. That gives all other calls of
-/// the stream a conflict. So conflicts do not count, or each such call would cause further ones.
-const MAX_REFUSAL_SCORE: u32 = 10;
-/// A call also commits alone after this many streamed attempts within one request, which ends any loop of refusals.
+/// A call commits alone after this many submissions within one request, which ends any loop of refusals.
 const MAX_ATTEMPT_COUNT: u32 = 48;
 
 /// Who gets the answer of a call.
@@ -98,61 +91,29 @@ impl Call {
 /// What a call remembers of its attempts in streams.
 #[derive(Debug, Default)]
 pub(super) struct StreamHistory {
-    /// The number of its wrong predictions, including those of earlier requests with its id.
-    pub refusal_score: u32,
+    /// A sequencer has found its locks insufficient, possibly in an earlier request with its id.
+    pub has_mispredicted: bool,
+    /// A sequencer has had no prediction for it.
+    pub is_unpredictable: bool,
+    pub position: Option<Box<HeldPosition>>,
+    /// The rows that it has used before it requested a position.
+    pub unordered_rows: Box<[RowAddress]>,
     /// Only those of this request.
     pub attempt_count: u32,
-    /// The stream that it joins if it uses no hot row. See [`super::Executor::choose_retry_stream`].
-    pub retry_stream: Option<Arc<Stream>>,
+    /// The stream whose branch has refused an attempt of it. It joins that one if it uses no hot row.
+    pub blocking_stream: Option<Arc<Stream>>,
     /// The [`crate::stream::Widening::range_row_count`] of its latest streamed attempt.
     pub range_row_count: Option<u32>,
     /// Its latest attempt, if that was streamed and has ended.
     pub last_submission: Option<Arc<Submission>>,
-    /// What its next streamed attempt must lock in addition to its prediction.
-    pub kept_locks: Option<Arc<KeptLocks>>,
-}
-
-/// The locks of a streamed attempt, after a sequencer has found that one prediction of the call locks too little.
-///
-/// They outlast conflicts and repeats, because a call that started over with one prediction would be refused as often again.
-/// Any other end of an attempt drops them, since one may be in a lost timeline that the call does not need.
-#[derive(Debug)]
-pub(super) struct KeptLocks {
-    /// Without rows.
-    pub branches: Vec<PreparedBranch>,
-    pub range_row_count: Option<u32>,
-}
-
-impl KeptLocks {
-    pub fn new(submission: &Submission, range_row_count: Option<u32>) -> Self {
-        let copy_locks = |PreparedBranch { timeline, footprint, snapshot }: &PreparedBranch| PreparedBranch {
-            timeline: *timeline,
-            footprint: footprint.clone(),
-            snapshot: BranchSnapshot { ranges: snapshot.ranges.clone(), ..BranchSnapshot::default() },
-        };
-        Self { branches: submission.branches.iter().map(copy_locks).collect(), range_row_count }
-    }
-
-    pub fn estimate_heap_bytes(&self) -> usize {
-        let footprint_bytes = self.branches.iter().map(|branch| branch.footprint.estimate_heap_bytes());
-        size_of::<Self>() + size_of_val(&self.branches[..]) + footprint_bytes.sum::<usize>()
-    }
 }
 
 impl StreamHistory {
     pub fn is_excluded(&self) -> bool {
-        self.refusal_score >= MAX_REFUSAL_SCORE || self.attempt_count >= MAX_ATTEMPT_COUNT
-    }
-
-    pub fn record_attempt(&mut self) {
-        self.attempt_count += 1;
-    }
-
-    pub fn record_wrong_prediction(&mut self) {
-        self.refusal_score += 1;
+        self.attempt_count >= MAX_ATTEMPT_COUNT
     }
 
     pub fn exclude_call(&mut self) {
-        self.refusal_score = MAX_REFUSAL_SCORE;
+        self.attempt_count = MAX_ATTEMPT_COUNT;
     }
 }

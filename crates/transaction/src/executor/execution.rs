@@ -142,6 +142,7 @@ impl Executor {
             let was_needed = self.guesses.has_read_varying_cell(&workspace) && !self.uses_hot_row(context, &workspace);
             self.fetch_plans.record_outcome(&call.invocation, was_needed);
         }
+        let Some(mut call) = self.request_prediction(context, call, &execution, &workspace) else { return };
         if !workspace.guessed_objects.is_empty() {
             let can_fetch = call.reads.incomplete_count == 0 && call.reads.is_prefetching;
             let missing = self.check_guesses(context, &execution, &workspace);

@@ -170,7 +170,7 @@ impl Executor {
     }
 
     pub(super) fn poll_fetches(&mut self, context: &mut Context, mut transaction: Box<Transaction>, mut round: Round) {
-        if round.is_reserving() && !transaction.is_query() {
+        if round.is_reserving() && transaction.commits_alone() {
             self.record_lock_delay(context, &round);
         }
         if let Some(read) = transaction.reads.snapshot_read.as_ref().filter(|read| read.is_reserving())

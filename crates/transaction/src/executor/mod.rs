@@ -23,6 +23,7 @@ pub(crate) mod logged_ids;
 mod long_queries;
 mod permits;
 mod phase_times;
+mod predictions;
 mod queries;
 mod query_order;
 mod reads;

@@ -1,4 +1,5 @@
-//! A transaction needs a [`Permit`] for each leader to which it sends, and for each timeline in which it reserves.
+//! A transaction needs a [`Permit`] for each leader to which it sends. A call that can join no stream also needs
+//! one for each timeline in which it reserves, because a row serves only one such call in the time of a commit.
 //!
 //! # Invariants
 //! - A transaction that waits for a limit holds no slot and no lock, so refusing it wastes nothing that others need.
@@ -63,6 +64,15 @@ fn has_failed(context: &Context, resource: Resource) -> bool {
 }
 
 impl Transaction {
+    /// Returns true if other transactions can be waiting for its next attempt.
+    pub(super) fn is_awaited(&self) -> bool {
+        !self.reservations.is_empty() || self.get_position().is_some()
+    }
+
+    pub(super) fn commits_alone(&self) -> bool {
+        !self.is_query() && !self.can_join_stream()
+    }
+
     fn get_leader_resource(&self) -> fn(TimelineId) -> Resource {
         if self.is_query() { Resource::Reads } else { Resource::Commits }
     }
@@ -73,7 +83,7 @@ impl Transaction {
     fn list_missing_resources(&self, context: &Context, resources: impl Iterator<Item = Resource>) -> Resources {
         let is_needed = |resource: &Resource| {
             let is_limited =
-                if matches!(resource, Resource::Locks(_)) { !self.is_query() } else { self.lane == Lane::Inline };
+                if matches!(resource, Resource::Locks(_)) { self.commits_alone() } else { self.lane == Lane::Inline };
             is_limited
                 && self.get_class() != WorkClass::Internal
                 && !self.admission.permit.contains(*resource)
@@ -158,8 +168,8 @@ impl Executor {
         let is_new = !resources.is_empty() && lock_footprints.is_none() && transaction.admission.permit.is_empty();
         let requested = resources.iter().copied().chain(is_new.then_some(Resource::Node));
         let bottleneck = self.limits.find_bottleneck(requested, transaction.admission.has_waited);
-        // Reservations would delay others during the wait, and without them the call could starve.
-        let Some(bottleneck) = bottleneck.filter(|_| transaction.reservations.is_empty()) else {
+        // Its reservations or its position would delay others during the wait, and without them the call could starve.
+        let Some(bottleneck) = bottleneck.filter(|_| !transaction.is_awaited()) else {
             self.limits.extend_permit(now, &mut transaction.admission.permit, &resources);
             return Some(transaction);
         };
@@ -258,9 +268,6 @@ impl Executor {
         for timeline in round.iter_pending_timelines().filter(|_| load >= Load::MIN_REPORTED) {
             if !has_failed(context, Resource::Locks(timeline)) {
                 self.record_load(context, Resource::Locks(timeline), load);
-                if load > Load::TARGET {
-                    context.services.thread_load.record_lock_queue();
-                }
             }
         }
     }

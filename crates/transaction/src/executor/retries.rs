@@ -10,6 +10,7 @@ use crate::{
     context::Context,
     outcomes::Verdict,
     router::Health,
+    stream::Prediction,
     wire::Refusal,
 };
 
@@ -80,9 +81,19 @@ impl Executor {
         if transaction.reads.guessing == super::Guessing::Used {
             self.guesses.record_failure(&transaction.invocation.method);
         }
+        let find_stream = |(_, refusal): &(TimelineId, Refusal)| match refusal {
+            Refusal::StreamConflict(stream, _) => Some(stream.clone()),
+            _ => None,
+        };
+        // Outside that stream, the reservations of a wide call would block the stream's calls, and each of those further ones.
+        if let Some(stream) = refusals.iter().find_map(find_stream).filter(|_| transaction.can_join_stream()) {
+            transaction.expect_call().stream_history.blocking_stream = Some(stream);
+            let destination = self.find_stream(context, &transaction, footprints).expect("it has a blocking stream");
+            return self.join_stream(context, transaction, destination, footprints.clone(), Vec::new());
+        }
         for (timeline, refusal) in refusals {
             match refusal {
-                Refusal::Conflict(rows) => {
+                Refusal::Conflict(rows) | Refusal::StreamConflict(_, rows) => {
                     // Without an exact lock, an addition that escrow refuses would get its reservation at once, and spin.
                     let is_streamed = transaction.can_join_stream();
                     let addresses = rows
@@ -93,13 +104,19 @@ impl Executor {
                 }
                 Refusal::TooLarge => transaction.expect_call().stream_history.exclude_call(),
                 // The sequencer does not know which upgrades have failed, and would require them again.
-                Refusal::Uncovered(_) if !transaction.reads.cache.failed_upgrades.is_empty() => {
+                Refusal::Uncovered(_) | Refusal::Predicted(_)
+                    if !transaction.reads.cache.failed_upgrades.is_empty() =>
+                {
                     transaction.expect_call().stream_history.exclude_call()
                 }
                 Refusal::Uncovered(rows) if transaction.can_join_stream() => {
-                    return self.predict_again(context, transaction, footprints, timeline, rows);
+                    let prediction = Prediction { rows, ..Prediction::default() };
+                    return self.predict_again(context, transaction, footprints, timeline, prediction);
                 }
-                Refusal::Uncovered(_) => {}
+                Refusal::Predicted(prediction) if transaction.can_join_stream() => {
+                    return self.predict_again(context, transaction, footprints, timeline, *prediction);
+                }
+                Refusal::Uncovered(_) | Refusal::Predicted(_) => {}
                 // After `ClassRetired` it runs again on the new code, or on the old if the deploy is refused.
                 Refusal::ClassRetired | Refusal::Unready => {
                     context.host.placement.request_refresh();

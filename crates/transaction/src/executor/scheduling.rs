@@ -62,9 +62,11 @@ impl Transaction {
         TURN_LOG_BYTES + self.invocation.arguments.len()
     }
 
-    /// Fails once the client has stopped waiting, except while [`super::Call::is_confirming_limit`].
+    /// Fails once the client has stopped waiting, except while [`super::Call::is_confirming_limit`] or it has a position.
     pub(super) fn check_deadline(&self, host: &Host) -> Result<(), Failure> {
-        if host.now.monotonic <= self.deadline || self.as_call().is_some_and(|call| call.is_confirming_limit) {
+        if host.now.monotonic <= self.deadline
+            || self.as_call().is_some_and(|call| call.is_confirming_limit || call.stream_history.position.is_some())
+        {
             return Ok(());
         }
         Err(Failure::new(ErrorCode::Timeout, "the request did not finish within its timeout"))
@@ -154,7 +156,7 @@ impl Executor {
         if let Some(id) = self.resumed.pop_front() {
             let Some(transaction) = self.waiting.remove(&id) else { return true };
             let flow = transaction.get_flow();
-            if transaction.reservations.is_empty() && self.turns.get_debt(flow) > MAX_RESUMED_DEBT {
+            if !transaction.is_awaited() && self.turns.get_debt(flow) > MAX_RESUMED_DEBT {
                 self.waiting.insert(id, transaction);
                 self.turns.push_required(flow, QueuedTurn::Resumed(id));
             } else {

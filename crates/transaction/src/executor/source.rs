@@ -45,6 +45,10 @@ impl RowSource for LocalSource<'_> {
     }
 
     fn get_scan(&mut self, timeline: TimelineId, scan: &Scan) -> Option<Vec<(Key, Row)>> {
+        // A sequencer's prediction also has scans.
+        if let Some(rows) = (!self.pinned_rows.is_empty()).then(|| self.fetched.get_scan(timeline, scan)).flatten() {
+            return Some(rows);
+        }
         if self.leaders.contains_key(&timeline) {
             return Some(self.loads.scan_page(self.timelines, timeline, scan, MAX_SCAN_BYTES)?.rows);
         }

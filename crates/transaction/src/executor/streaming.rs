@@ -9,24 +9,24 @@ use vatline_commit::{
 };
 use vatline_model::{Key, Lane, Row, RowAddress, TimelineId, admin::call_times::CallPhase};
 
-use super::{Call, Executor, Kind, Phase, Transaction, answers::Durability, call::KeptLocks};
+use super::{Executor, Phase, Transaction, answers::Durability, predictions::HeldPosition};
 use crate::{
     Host,
-    admission::Resource,
     cells::{Footprint, Footprints, RowFootprint, Workspace},
     context::Context,
     outcomes::Verdict,
     router::{Health, Route},
     services::Services,
     stream::{
-        Amendment, BranchReply, BranchRequest, BranchSnapshot, MAX_STREAMED_BYTES, PreparedBranch, Submission,
-        is_preferred,
+        Amendment, BranchReply, BranchRequest, BranchSnapshot, CallRanks, MAX_STREAMED_BYTES, PositionNeed,
+        PreparedBranch, RangeRequest, StreamChoice, Submission, UseRank,
     },
     wire::{Refusal, Request, SequencerRequest},
 };
 
 pub(super) struct Destination {
     stream: Arc<Stream>,
+    ranks: CallRanks,
     /// Sorted.
     hot_rows: Vec<RowAddress>,
 }
@@ -39,10 +39,9 @@ pub(super) struct StreamedAttempt {
     /// The predicted footprint, also in the sequencer's timeline.
     footprints: Footprints,
     hot_rows: Vec<RowAddress>,
-    /// `footprints` include [`KeptLocks`].
-    has_kept_locks: bool,
     /// The route of each request that has been sent.
     routes: Vec<(TimelineId, Option<Route>)>,
+    range_requests: Vec<(TimelineId, RangeRequest)>,
     /// Set by a sequencer that is also the root.
     verdict: Option<Verdict>,
     started_at: Duration,
@@ -54,6 +53,37 @@ impl Transaction {
         self.lane == Lane::Inline
             && self.as_call().is_none_or(|call| !call.stream_history.is_excluded())
             && self.forced_failure.is_none()
+    }
+
+    fn create_submission(
+        &mut self,
+        host: &Host,
+        attempt: AttemptId,
+        stream: Arc<Stream>,
+        ranks: CallRanks,
+    ) -> Submission {
+        let (priority, invocation, vats) = (self.priority, self.invocation.clone(), self.reads.cache.vats.clone());
+        let is_expired = host.now.monotonic > self.deadline;
+        let call = self.expect_call();
+        let position_need = match call.stream_history.has_mispredicted {
+            _ if is_expired => PositionNeed::Never,
+            true => PositionNeed::Always,
+            false => PositionNeed::AfterOthers,
+        };
+        Submission {
+            attempt,
+            stream,
+            priority,
+            invocation,
+            idempotency_key: call.idempotency_key.clone(),
+            claim: call.claim,
+            branches: Vec::new(),
+            vats,
+            ranks,
+            is_contested: false,
+            position_need,
+            copies: None,
+        }
     }
 }
 
@@ -72,7 +102,7 @@ impl PreparedBranch {
 }
 
 impl Executor {
-    /// Returns the stream that the transaction should join, if it uses a hot row or has a retry stream.
+    /// Returns the stream that the transaction should join, if it uses a hot row or would wait for a stream anyway.
     pub(super) fn find_stream(
         &self,
         context: &Context,
@@ -80,47 +110,26 @@ impl Executor {
         footprints: &Footprints,
     ) -> Option<Destination> {
         transaction.can_join_stream().then_some(())?;
-        let (mut chosen, mut hot_rows) = (None, Vec::new());
+        let (mut choice, mut hot_rows) = (StreamChoice::default(), Vec::new());
         for (&timeline, footprint) in footprints {
             for (key, row) in &footprint.rows {
                 let address = RowAddress { timeline, key: key.clone() };
-                let Some(stream) = self.find_row_stream(context, &address, row) else { continue };
-                chosen = chosen.filter(|chosen: &&Arc<Stream>| !is_preferred(stream, chosen)).or(Some(stream));
+                let Some(ranked_stream) = self.find_row_stream(context, &address, row) else { continue };
+                choice.add_row(ranked_stream);
                 hot_rows.push(address);
             }
         }
-        Some(Destination { stream: chosen.or_else(|| self.get_retry_stream(transaction))?.clone(), hot_rows })
+        let root = transaction.get_root();
+        let find_own_stream = || context.leaders.get(&root)?.find_blocking_stream(footprints.get(&root)?);
+        let position = transaction.get_position().map(|position| self.hot_hints.get_latest_stream(&position.stream));
+        let stream =
+            choice.stream.or(position).or_else(find_own_stream).or_else(|| self.get_blocking_stream(transaction))?;
+        Some(Destination { stream: stream.clone(), ranks: choice.ranks, hot_rows })
     }
 
-    pub(super) fn get_retry_stream<'a>(&'a self, transaction: &'a Transaction) -> Option<&'a Arc<Stream>> {
-        let stream = transaction.as_call()?.stream_history.retry_stream.as_ref()?;
+    pub(super) fn get_blocking_stream<'a>(&'a self, transaction: &'a Transaction) -> Option<&'a Arc<Stream>> {
+        let stream = transaction.as_call()?.stream_history.blocking_stream.as_ref()?;
         Some(self.hot_hints.get_latest_stream(stream))
-    }
-
-    /// Lets a call with a conflict join the stream whose calls have conflicts in the same timelines, while locks have a queue there.
-    ///
-    /// Outside that stream, its reservations would refuse the stream's calls, and theirs would refuse the next call outside. With wide
-    /// calls, each such conflict causes several more. Within it, they all share their locks.
-    pub(super) fn choose_retry_stream(
-        &mut self,
-        context: &Context,
-        transaction: &mut Transaction,
-        footprints: &Footprints,
-    ) {
-        let Some(Call { stream_history: history, .. }) = transaction.as_call_mut() else { return };
-        let (now, timelines) = (context.host.now, footprints.keys().copied());
-        if let Some(last) = &history.last_submission {
-            let lifetime = context.services.timeouts().streamed_attempt;
-            self.hot_hints.record_conflict(now, timelines.clone(), &last.stream, lifetime);
-        }
-        let has_lock_queue = || timelines.clone().any(|timeline| self.limits.is_loaded(Resource::Locks(timeline)));
-        if history.retry_stream.is_none() && has_lock_queue() {
-            let streams = timelines.filter_map(|timeline| self.hot_hints.get_conflicting_stream(now, timeline));
-            history.retry_stream = streams
-                .filter(|stream| context.services.router.get_health(stream.sequencer) == Health::Healthy)
-                .reduce(|chosen, stream| if is_preferred(stream, chosen) { stream } else { chosen })
-                .cloned();
-        }
     }
 
     /// Returns the stream of the row at `address`, if `row` uses hot columns of it.
@@ -129,13 +138,13 @@ impl Executor {
         context: &'a Context,
         address: &RowAddress,
         row: &RowFootprint,
-    ) -> Option<&'a Arc<Stream>> {
+    ) -> Option<(&'a Arc<Stream>, UseRank)> {
         let hints = &self.hot_hints;
         let stream = match context.leaders.get(&address.timeline) {
             Some(leader) => leader.contention.find_stream(context.host.now, &address.key, row),
             None => hints.find_stream(context.host.now, address, row),
         };
-        stream.map(|stream| hints.get_latest_stream(stream))
+        stream.map(|(stream, rank)| (hints.get_latest_stream(stream), rank))
     }
 
     /// Makes the next execution read the same hot rows as the incomplete one in `workspace`. They change during every
@@ -167,22 +176,24 @@ impl Executor {
         &mut self,
         context: &mut Context,
         mut transaction: Box<Transaction>,
-        Destination { stream, hot_rows }: Destination,
+        Destination { stream, ranks, hot_rows }: Destination,
         mut footprints: Footprints,
         mut inputs: Vec<(RowAddress, Row)>,
     ) {
         let sequencer = stream.sequencer;
+        if transaction.get_position().is_some_and(|position| position.stream.sequencer != sequencer) {
+            transaction.release_position(context);
+        }
         if context.services.router.check_health(context.host, sequencer) != Health::Healthy {
             // The transaction does not use that timeline, and its hot rows will soon name another.
             hot_rows.iter().for_each(|address| self.hot_hints.remove_hint(address));
-            transaction.expect_call().stream_history.retry_stream = None;
+            transaction.expect_call().stream_history.blocking_stream = None;
             return self.retry(context, transaction, &footprints, vec![(sequencer, Refusal::Unready)]);
         }
         self.hot_hints.record_method(context.host.now, &transaction.invocation.method);
         let timelines = footprints.keys().copied().chain([sequencer]);
         let Some(mut transaction) = self.acquire_leaders(context, transaction, timelines) else { return };
-        let has_kept_locks = transaction.expect_call().stream_history.kept_locks.is_some();
-        self.widen_locks(context, &mut transaction, &mut footprints);
+        let widening = self.widen_locks(context, &mut transaction, &mut footprints, &inputs);
         inputs.sort_unstable_by(|(first, _), (second, _)| first.cmp(second));
         if inputs.is_empty() {
             // Without a version, the vote brings the row.
@@ -209,67 +220,53 @@ impl Executor {
         }
 
         let (attempt, priority) = (context.services.create_attempt_id(context.host.now), transaction.priority);
-        let is_joint = hot_rows.iter().any(|address| address.timeline != hot_rows[0].timeline);
-        let mut routes = Vec::with_capacity(footprints.len());
+        let (mut routes, mut range_requests) = (Vec::with_capacity(footprints.len()), Vec::new());
         for &PreparedBranch { timeline, ref footprint, .. } in &branches {
             let (stream, footprint) = (stream.clone(), footprint.get_shared().clone());
-            let request = Request::PrepareBranch(BranchRequest {
-                attempt,
-                stream,
-                priority,
-                footprint,
-                range_row_count: transaction.expect_call().stream_history.range_row_count,
-                is_joint,
-            });
+            let range_request = widening.request_ranges(&inputs, timeline, &footprint);
+            range_requests.extend(range_request.clone().map(|request| (timeline, request)));
+            let request =
+                BranchRequest { attempt, stream, priority, footprint, range_request, ranks, is_contested: false };
+            let request = Request::PrepareBranch(request);
             routes.push((timeline, context.services.router.send_request(context.host, timeline, request, false)));
         }
-        transaction.expect_call().stream_history.record_attempt();
         context.services.counters.attempts_total += 1;
-        self.streamed_attempts.insert(attempt, transaction.id);
-        let (invocation, vats) = (transaction.invocation.clone(), transaction.reads.cache.vats.clone());
-        let call = transaction.expect_call();
-        let mut streamed = Box::new(StreamedAttempt {
-            learner: Learner::new(attempt, stream.clone(), branches.iter().map(|branch| branch.timeline)),
-            submission: Arc::new(Submission {
-                attempt,
-                stream,
-                priority,
-                invocation,
-                idempotency_key: call.idempotency_key.clone(),
-                claim: call.claim,
-                branches,
-                vats,
-            }),
+        let submission = Submission { branches, ..transaction.create_submission(context.host, attempt, stream, ranks) };
+        let streamed = StreamedAttempt {
             footprints,
             hot_rows,
-            has_kept_locks,
             routes,
-            verdict: None,
-            started_at: context.host.now.monotonic,
-            sent_at: context.host.now.monotonic,
-        });
-        streamed.submit_if_prepared(context.services, context.host);
-        self.suspend(context, transaction, Phase::Streaming(streamed));
+            range_requests,
+            ..StreamedAttempt::new(context, submission)
+        };
+        self.start_streamed_attempt(context, transaction, streamed);
     }
 
-    /// Adds the locks that earlier attempts have lacked.
-    fn widen_locks(&mut self, context: &mut Context, transaction: &mut Transaction, footprints: &mut Footprints) {
-        let Kind::Call(Call { stream_history: history, .. }) = &mut transaction.kind else { return };
-        let (hints, method) = (&mut self.hot_hints, &transaction.invocation.method);
-        let mut widening = hints.get_widening(context.host.now, method);
-        if let Some(kept) = history.kept_locks.take() {
-            widening.merge_locks(footprints, &kept.branches, kept.range_row_count);
-            hints.set_widening(context.host.now, method, widening.clone());
-        }
-        if !widening.counter_columns.is_empty() || transaction.reservations.has_exact_rows() {
-            for (&timeline, footprint) in footprints {
-                for (key, row) in &mut Arc::make_mut(footprint).rows {
-                    let is_exact = transaction.reservations.is_exact(&RowAddress { timeline, key: key.clone() });
-                    row.lock_counters(|column| is_exact || widening.counter_columns.contains(column));
-                }
-            }
-        }
-        history.range_row_count = widening.range_row_count;
+    /// Requests a prediction on `copies`. That is an attempt without branches, which the sequencer always refuses.
+    pub(super) fn submit_copies(
+        &mut self,
+        context: &mut Context,
+        mut transaction: Box<Transaction>,
+        (stream, ranks): (Arc<Stream>, CallRanks),
+        copies: Vec<(RowAddress, Row)>,
+        position_need: PositionNeed,
+    ) {
+        let attempt = context.services.create_attempt_id(context.host.now);
+        let submission = transaction.create_submission(context.host, attempt, stream, ranks);
+        let streamed = StreamedAttempt::new(context, Submission { copies: Some(copies), position_need, ..submission });
+        self.start_streamed_attempt(context, transaction, streamed);
+    }
+
+    fn start_streamed_attempt(
+        &mut self,
+        context: &mut Context,
+        mut transaction: Box<Transaction>,
+        mut streamed: StreamedAttempt,
+    ) {
+        transaction.expect_call().stream_history.attempt_count += 1;
+        self.streamed_attempts.insert(streamed.submission.attempt, transaction.id);
+        streamed.submit_if_prepared(context.services, context.host);
+        self.suspend(context, transaction, Phase::Streaming(Box::new(streamed)));
     }
 
     pub(crate) fn handle_branch_vote(
@@ -300,6 +297,25 @@ impl Executor {
         );
     }
 
+    /// Repeats the open requests of `attempt`, so that none waits for an older transaction. That could be a deadlock.
+    pub(crate) fn handle_contest(&mut self, context: &mut Context, attempt: AttemptId) {
+        let Some(streamed) = self.get_streamed_attempt(attempt).filter(|streamed| !streamed.submission.is_contested)
+        else {
+            return;
+        };
+        Arc::make_mut(&mut streamed.submission).is_contested = true;
+        let Submission { ref stream, priority, ranks, .. } = *streamed.submission;
+        for timeline in streamed.learner.iter_missing_votes() {
+            let (stream, footprint) = (stream.clone(), streamed.footprints[&timeline].clone());
+            let range_request = streamed.range_requests.iter().find(|(other, _)| *other == timeline);
+            let range_request = range_request.map(|(_, request)| request.clone());
+            let request =
+                BranchRequest { attempt, stream, priority, footprint, range_request, ranks, is_contested: true };
+            context.services.router.send_request(context.host, timeline, Request::PrepareBranch(request), false);
+        }
+        streamed.submit_if_prepared(context.services, context.host);
+    }
+
     pub(crate) fn handle_sequenced_verdict(&mut self, attempt: AttemptId, verdict: Verdict) {
         if let Some(streamed) = self.get_streamed_attempt(attempt) {
             streamed.verdict = Some(verdict);
@@ -321,51 +337,14 @@ impl Executor {
             let (mut transaction, streamed) = self.end_streamed_attempt(context, attempt, &Resolution::Discarded);
             tracing::debug!(?attempt, %timeline, ?refusal, "a streamed attempt was refused");
             let history = &mut transaction.expect_call().stream_history;
-            let is_conflict = matches!(refusal, Refusal::Conflict(_));
-            if is_conflict || matches!(refusal, Refusal::Uncovered(_)) {
-                if !is_conflict {
-                    history.record_wrong_prediction();
-                }
-                history.kept_locks = (!is_conflict || streamed.has_kept_locks)
-                    .then(|| Arc::new(KeptLocks::new(&streamed.submission, history.range_row_count)));
+            history.has_mispredicted |= matches!(refusal, Refusal::Uncovered(_) | Refusal::Predicted(_));
+            if timeline == streamed.submission.stream.sequencer {
+                let has_position = matches!(&refusal, Refusal::Predicted(prediction) if prediction.has_position);
+                history.position = has_position
+                    .then(|| Box::new(HeldPosition { stream: streamed.submission.stream.clone(), attempt }));
             }
             self.retry(context, transaction, &streamed.footprints, vec![(timeline, refusal)]);
         }
-    }
-
-    /// Executes the transaction on the `rows` on which `sequencer` has found that `footprints` lock too little.
-    pub(super) fn predict_again(
-        &mut self,
-        context: &mut Context,
-        mut transaction: Box<Transaction>,
-        footprints: &Footprints,
-        sequencer: TimelineId,
-        rows: Vec<(RowAddress, Row)>,
-    ) {
-        let mut pinned_rows = BTreeMap::new();
-        for (address, row) in rows {
-            let locked = footprints.get(&address.timeline).and_then(|footprint| footprint.get_row(&address.key));
-            let row = match locked.filter(|locked| address.timeline != sequencer && !locked.is_read_whole) {
-                None => row,
-                // The sequencer has only the locked columns.
-                Some(locked) => {
-                    let local = context
-                        .leaders
-                        .contains_key(&address.timeline)
-                        .then(|| context.host.timelines.read_row(address.timeline, &address.key));
-                    let copy = local.or_else(|| transaction.reads.cache.rows.get(&address).cloned());
-                    let Some(copy) = copy.or_else(|| self.hot_hints.get_copy(context.host.now, &address)) else {
-                        continue;
-                    };
-                    copy.with_changes(locked.cells.iter().map(|cell| (&cell.column[..], row.get_column(&cell.column))))
-                }
-            };
-            self.hot_hints.update_copy(&address, &row);
-            pinned_rows.insert(address, row);
-        }
-        transaction.invalidate_reads();
-        (transaction.reads.pinned_rows, transaction.reads.is_uncovered) = (pinned_rows, true);
-        self.resume(context, transaction);
     }
 
     pub(crate) fn handle_learner_message(
@@ -399,6 +378,7 @@ impl Executor {
                 self.hot_hints.remove_hint(address);
             }
         }
+        transaction.expect_call().stream_history.position = None;
         let root = transaction.get_root();
         if let Some((branch, footprint)) =
             commit.branches.iter().find(|branch| branch.timeline == root).zip(footprints.get_mut(&root))
@@ -469,6 +449,21 @@ impl Executor {
 }
 
 impl StreamedAttempt {
+    fn new(context: &Context, submission: Submission) -> Self {
+        let participants = submission.branches.iter().map(|branch| branch.timeline);
+        Self {
+            learner: Learner::new(submission.attempt, submission.stream.clone(), participants),
+            submission: Arc::new(submission),
+            footprints: Footprints::new(),
+            hot_rows: Vec::new(),
+            routes: Vec::new(),
+            range_requests: Vec::new(),
+            verdict: None,
+            started_at: context.host.now.monotonic,
+            sent_at: context.host.now.monotonic,
+        }
+    }
+
     pub fn is_submitted(&self) -> bool {
         self.learner.iter_missing_votes().next().is_none()
     }

@@ -25,6 +25,7 @@ use crate::{
 };
 
 #[derive(Debug)]
+#[allow(clippy::large_enum_variant, reason = "most transactions are calls, and each is boxed already")]
 pub(super) enum Kind {
     /// It ends with a commit that records its claim.
     Call(Call),

@@ -1,24 +1,22 @@
 //! A call that has lost conflicts and ended without an outcome passes its age on to the next request with its id.
 //!
 //! Otherwise each repeat would be the youngest transaction, and a call whose turn takes longer than its timeout would starve.
-//! The repeat also continues with what the earlier attempts have found out: the locks that a stream requires, and the timeouts
-//! that a large attempt needs. Its wrong predictions are passed on too, but not through an overload.
+//! The repeat also continues with what the earlier attempts have found out: that it needs a position in its stream, and the
+//! timeouts that a large attempt needs.
 
 use std::{
     collections::{BTreeMap, VecDeque},
-    sync::{Arc, Weak},
     time::Duration,
 };
 
 use vatline_model::TimelineId;
 
-use super::{Transaction, call::KeptLocks};
-use crate::{admission::ByteShare, outcomes::OutcomeId, wire::Priority};
+use super::Transaction;
+use crate::{outcomes::OutcomeId, wire::Priority};
 
 /// How long a call waits for its repeat.
 const RETENTION: Duration = Duration::from_secs(60);
 const MAX_CALL_COUNT: usize = 1 << 14;
-const MAX_LOCK_BYTES: usize = 4 << 20;
 
 type CallId = (TimelineId, OutcomeId);
 
@@ -26,9 +24,7 @@ struct UndecidedCall {
     priority: Priority,
     /// Leaders ignore the reservations of `priority` up to this round, which it has released.
     round: u32,
-    refusal_score: u32,
-    /// See [`UndecidedCalls::kept_locks`].
-    kept_locks: Weak<KeptLocks>,
+    has_mispredicted: bool,
     min_timeout_extension: Duration,
     ended_at: Duration,
 }
@@ -38,31 +34,20 @@ pub(super) struct UndecidedCalls {
     calls: BTreeMap<CallId, UndecidedCall>,
     /// By `ended_at`. It also has those that have been continued.
     expiry_queue: VecDeque<(Duration, CallId)>,
-    /// Owns the locks of the latest calls, up to [`MAX_LOCK_BYTES`].
-    kept_locks: VecDeque<(Arc<KeptLocks>, ByteShare)>,
-    lock_bytes: ByteShare,
 }
 
 impl UndecidedCalls {
     /// `transaction` has released its reservations.
-    pub fn record_call(&mut self, now: Duration, transaction: &Transaction, is_overload: bool) {
+    pub fn record_call(&mut self, now: Duration, transaction: &Transaction) {
         let Some((id, call)) = transaction.get_call_id().zip(transaction.as_call()) else { return };
-        let (priority, refusal_score) = (transaction.priority, call.stream_history.refusal_score);
+        let (priority, has_mispredicted) = (transaction.priority, call.stream_history.has_mispredicted);
         let min_timeout_extension = call.min_timeout_extension;
-        let has_streamed = refusal_score > 0 || call.stream_history.attempt_count > 0;
+        let has_streamed = call.stream_history.attempt_count > 0;
         let has_retried = transaction.admission.has_conflicted || has_streamed || !min_timeout_extension.is_zero();
         if (has_retried || call.is_continued) && self.calls.get(&id).is_none_or(|other| priority < other.priority) {
             let round = transaction.reads.round;
-            let refusal_score = if is_overload { 0 } else { refusal_score };
-            let locks = call.stream_history.kept_locks.as_ref();
-            let kept_locks = locks.map(Arc::downgrade).unwrap_or_default();
-            if let Some(locks) = locks {
-                self.kept_locks.push_back((locks.clone(), self.lock_bytes.create_share(locks.estimate_heap_bytes())));
-            }
-            self.calls.insert(
-                id,
-                UndecidedCall { priority, round, refusal_score, kept_locks, min_timeout_extension, ended_at: now },
-            );
+            self.calls
+                .insert(id, UndecidedCall { priority, round, has_mispredicted, min_timeout_extension, ended_at: now });
             self.expiry_queue.push_back((now, id));
             self.remove_expired_calls(now);
         }
@@ -78,9 +63,8 @@ impl UndecidedCalls {
         transaction.priority = transaction.priority.min(previous.priority);
         transaction.reads.round = transaction.reads.round.max(previous.round);
         let call = transaction.expect_call();
-        call.stream_history.refusal_score = call.stream_history.refusal_score.max(previous.refusal_score);
+        call.stream_history.has_mispredicted |= previous.has_mispredicted;
         call.min_timeout_extension = call.min_timeout_extension.max(previous.min_timeout_extension);
-        call.stream_history.kept_locks = call.stream_history.kept_locks.take().or(previous.kept_locks.upgrade());
         call.is_continued = true;
     }
 
@@ -92,11 +76,6 @@ impl UndecidedCalls {
             if self.calls.get(&id).is_some_and(|call| call.ended_at == ended_at) {
                 self.calls.remove(&id);
             }
-        }
-        while !self.kept_locks.is_empty()
-            && (self.calls.is_empty() || self.lock_bytes.get_total_bytes() > MAX_LOCK_BYTES)
-        {
-            self.kept_locks.pop_front();
         }
     }
 }

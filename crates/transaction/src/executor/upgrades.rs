@@ -23,7 +23,7 @@ use crate::{
     migration::find_upgraded_object,
     outcomes::OutcomeId,
     router::Health,
-    stream::is_preferred,
+    stream::StreamChoice,
     wire::TaskId,
 };
 
@@ -94,8 +94,9 @@ impl Executor {
         is_streamable.then_some(())?;
         let streams =
             workspace.iter_row_footprints().filter_map(|(address, row)| self.find_row_stream(context, address, row));
-        let sequencer =
-            streams.reduce(|chosen, stream| if is_preferred(stream, chosen) { stream } else { chosen })?.sequencer;
+        let mut choice = StreamChoice::default();
+        streams.for_each(|stream| choice.add_row(stream));
+        let sequencer = choice.stream?.sequencer;
         let is_healthy =
             |&timeline: &_| context.services.router.check_health(context.host, timeline) == Health::Healthy;
         (workspace.check_limits().is_ok() && workspace.list_timelines().iter().all(is_healthy)).then_some(sequencer)

@@ -28,6 +28,9 @@ impl Executor {
     }
 
     pub(super) fn suspend(&mut self, context: &mut Context, mut transaction: Box<Transaction>, phase: Phase) {
+        if !transaction.can_keep_position(&phase) {
+            transaction.release_position(context);
+        }
         if !phase.uses_leaders(context) && transaction.reservations.is_empty() {
             self.release_permit(&mut transaction, false);
         }
@@ -87,6 +90,10 @@ impl Executor {
             Reply::Executed { attempt, verdict } => self.handle_sequenced_verdict(attempt, verdict),
             Reply::Learner { attempt, message } => self.handle_learner_message(context, attempt, message),
             Reply::Load { resource, load } => self.record_load(context, resource, load),
+            Reply::Contested { attempt } => self.handle_contest(context, attempt),
+            Reply::HotRows { timeline, hot_rows } => {
+                self.hot_hints.update_rows(context.host.now, timeline, [], hot_rows)
+            }
             Reply::CurrentStream(stream) => self.hot_hints.update_stream(stream),
         }
     }

@@ -13,7 +13,7 @@ use vatline_commit::{
 use vatline_model::{Key, KeyRange, KeySpace, Now, Row, Scan, TimelineId, Timestamp, Urgency};
 
 use super::{
-    Gated, Leader, LockRequest, Obstacle,
+    Gated, Leader, LockRequest, Obstacle, StreamedCall,
     locks::{LockGrant, Owner, StreamLock},
 };
 use crate::{
@@ -96,8 +96,11 @@ impl Leader {
                 let vote = Reply::BranchPrepared { attempt, timeline, reply };
                 self.after_paced_commit(services, host, Gated::Reply(attempt.executor, vote));
             }
-            Err(Obstacle::Lock(grant)) => self.wait_for_lock(grant, attempt.executor, Request::PrepareBranch(request)),
+            Err(Obstacle::Lock(blocker)) => {
+                self.wait_for_lock(blocker, attempt.executor, Request::PrepareBranch(request))
+            }
             Err(Obstacle::Refusal(refusal)) => {
+                self.dequeue_attempt(services, attempt, request.priority);
                 services.router.reply(attempt.executor, Reply::StreamRefusal { attempt, timeline, refusal });
             }
         }
@@ -109,7 +112,9 @@ impl Leader {
         host: &mut Host,
         request: &BranchRequest,
     ) -> Result<BranchReply, Obstacle> {
-        let &BranchRequest { attempt, ref stream, priority, ref footprint, range_row_count, is_joint } = request;
+        let &BranchRequest { attempt, ref stream, priority, ref footprint, ref range_request, ranks, is_contested } =
+            request;
+        let call = StreamedCall { attempt, stream, priority, ranks, is_contested };
         self.branches.raise_horizon(services.compute_horizon(host.now));
         if !self.branches.can_prepare(attempt, stream.id)
             || services.router.get_health(stream.sequencer) != Health::Healthy
@@ -117,25 +122,24 @@ impl Leader {
             return Err(Refusal::Unready.into());
         }
         self.contention.conflict_pause = services.timeouts().conflict_pause;
-        for (key, row) in &footprint.rows {
+        let is_first_check = self.get_queue_entry(priority).is_none();
+        for (key, row) in footprint.rows.iter().filter(|_| is_first_check) {
             // Sharing a lock would have been a conflict without the stream.
             let columns =
                 self.locks.iter_stream_row(stream.id, key).next_back().and_then(|last| row.find_conflict(last));
-            self.contention.record_branch(&services.settings, host.now, key, columns, stream, is_joint);
+            self.contention.record_request(&services.settings, host.now, (key, row), call, columns);
         }
-        if self.contention.is_attracted_elsewhere(host.now, footprint, stream) {
-            return Err(Refusal::Conflict(Vec::new()).into());
-        }
-        let ranges = range_row_count.map(|row_count| self.find_ranges(host, footprint, row_count)).unwrap_or_default();
+        let ranges =
+            range_request.as_ref().map(|request| self.find_ranges(host, footprint, request)).unwrap_or_default();
         let locks = LockRequest { footprint, ranges: &ranges, priority, stream: Some(stream.id) };
-        self.check_streamed_footprint(services, host, stream, locks, |leader, timelines, key| {
+        self.check_streamed_footprint(services, host, call, locks, |leader, timelines, key| {
             timelines.read_row(leader.timeline, key)
         })?;
 
         let (mut rows, mut hot_rows) = (Vec::new(), Vec::new());
         for (key, row) in footprint.rows.iter().filter(|(_, row)| row.is_read()) {
             let current = host.timelines.read_row(self.timeline, key);
-            hot_rows.extend(self.contention.describe_hot_row(host.now, key, &current));
+            hot_rows.extend(self.contention.describe_hot_row(host.now, key, || current.clone()));
             if row.version != row.compute_version(&current) {
                 rows.push((key.clone(), row.project(&current)));
             }
@@ -162,7 +166,10 @@ impl Leader {
         // The root asks first, for all its branches.
         let timeout = services.add_jitter(services.timeouts().branch);
         self.schedule(services, host, timeout, LeaderTimer::InquireBranch { attempt, is_repeated: true });
-        Ok(BranchReply { snapshot: BranchSnapshot { voted_at, watermark, rows, ranges }, hot_rows })
+        Ok(BranchReply {
+            snapshot: BranchSnapshot { voted_at, watermark, has_voted_rows: !rows.is_empty(), rows, ranges },
+            hot_rows,
+        })
     }
 
     pub(super) fn lock_branch(
@@ -235,6 +242,9 @@ impl Leader {
                     continue;
                 }
             };
+            if let Some(grant) = self.locks.get_prepared(attempt).filter(|_| timestamp.is_some()) {
+                self.contention.count_uses(host.now, &grant.footprint);
+            }
             host.timelines.close_full_entry(self.timeline);
             host.timelines.write_row(self.timeline, get_branch_key(attempt), Row::default());
             self.release_prepared(services, host, attempt, timestamp, |footprint| {

@@ -2,7 +2,6 @@
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-use vatline_commit::AttemptId;
 use vatline_model::{Key, NodeId, Row};
 
 use super::{
@@ -17,7 +16,7 @@ use crate::{
     services::Services,
     snapshot::Validity,
     timers::LeaderTimer,
-    wire::{Body, Fetch, FetchMode, FetchResult, Priority, Reply, Request, Routed},
+    wire::{Fetch, FetchMode, FetchResult, Priority, Reply, Request},
 };
 
 /// A reply takes no further row or scan beyond this size.
@@ -135,13 +134,8 @@ impl Leader {
         }
     }
 
-    /// Repeats `request` when the prepared `grant` has released its locks.
-    pub fn wait_for_lock(&mut self, grant: AttemptId, origin: NodeId, request: Request) {
-        let grant = self.locks.get_grant(Owner::Prepared(grant)).expect("a blocker holds locks");
-        grant.waiters.push(Waiter { origin, request });
-    }
-
-    pub(super) fn wake_waiters(&mut self, services: &mut Services, host: &mut Host, waiters: Vec<Waiter>) {
+    pub(super) fn wake_waiters(&mut self, services: &mut Services, host: &mut Host, mut waiters: Vec<Waiter>) {
+        waiters.sort_by_key(Waiter::get_stream_priority);
         let mut waiters = std::collections::VecDeque::from(waiters);
         while let Some(Waiter { origin, request }) = waiters.pop_front() {
             // A snapshot read passes over all writers of its rows, so it is repeated once, after the other inputs of the step.
@@ -151,12 +145,7 @@ impl Leader {
                 waiters.extend(self.exclude_hot_rows(host, fetch));
                 self.serve_fetch(services, host, origin, fetch.clone());
             } else {
-                services.router.loopback.push_back(Body::Request(Routed {
-                    timeline: self.timeline,
-                    origin,
-                    forward_count: 0,
-                    request,
-                }));
+                services.router.loopback.push_back(Waiter { origin, request }.into_body(self));
             }
         }
     }
@@ -208,8 +197,10 @@ impl Leader {
         if let Some(acceptors) = self.find_lost_acceptors(services, host.now, blocker) {
             return services.router.reply(origin, self.create_reply(&fetch, FetchResult::InDoubt { acceptors }));
         }
-        let waiter = Waiter { origin, request: Request::Fetch(fetch) };
-        self.locks.get_grant(blocker).expect("a blocker holds locks").waiters.push(waiter);
+        if let FetchMode::Reserve { priority, .. } = fetch.mode {
+            self.contest_branch(services, blocker, priority);
+        }
+        self.wait_for_lock(blocker, origin, Request::Fetch(fetch));
     }
 
     fn reply_latest(&self, services: &mut Services, host: &mut Host, origin: NodeId, fetch: &Fetch) {
@@ -250,7 +241,7 @@ impl Leader {
             }
             let row = view(key, host.timelines.read_row(self.timeline, key));
             byte_count += row.get_byte_count();
-            hot_rows.extend(self.contention.describe_hot_row(host.now, key, &row));
+            hot_rows.extend(self.contention.describe_hot_row(host.now, key, || row.clone()));
             rows.push(row);
         }
         if fetch.credit_kib.is_some_and(|credit_kib| byte_count > usize::from(credit_kib) << 10) {

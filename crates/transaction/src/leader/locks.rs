@@ -7,7 +7,7 @@
 //! the attempts that it protects, so that nothing slips in between an aborted attempt and the next.
 //!
 //! The branches, pending batches and reservations of one stream share their locks on application rows. A streamed
-//! request may wait for a prepared grant, if that one is older or waits for no lock itself.
+//! request waits for all others, in the [`super::lock_queue`].
 
 mod range_set;
 mod row_locks;
@@ -28,6 +28,7 @@ use self::{
     range_set::RangeSet,
     row_locks::{GroupView, RowLock, RowLockView, RowLocks},
 };
+use super::lock_queue::QueueEntry;
 use crate::{
     cells::{Footprint, RowFootprint},
     wire::{Priority, Request},
@@ -38,7 +39,7 @@ const MAX_LISTED_SCAN_COUNT: usize = 8;
 
 /// A transaction is blocked by the owners that are less than its own reservation.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) enum Owner {
+pub(crate) enum Owner {
     Prepared(AttemptId),
     Reserved(Priority),
 }
@@ -63,15 +64,33 @@ pub(super) struct LockGrant {
     pub stream: Option<StreamLock>,
     /// The number of rows that hold parts of a large `footprint`.
     pub stored_part_count: u32,
+    /// Present if it is the reservation of a waiting request of a stream.
+    pub queue_entry: Option<QueueEntry>,
+    /// The root of this branch has been told that an older transaction waits for it.
+    pub is_contested: bool,
 }
 
 impl LockGrant {
     pub fn new(footprint: Arc<Footprint>, timestamp: Timestamp, time: Duration) -> Self {
-        Self { footprint, timestamp, time, proposed_at: None, waiters: Vec::new(), stream: None, stored_part_count: 0 }
+        Self {
+            footprint,
+            timestamp,
+            time,
+            proposed_at: None,
+            waiters: Vec::new(),
+            stream: None,
+            stored_part_count: 0,
+            queue_entry: None,
+            is_contested: false,
+        }
     }
 
     pub fn is_branch(&self) -> bool {
-        self.stream.as_ref().is_some_and(|lock| lock.priority.is_some())
+        self.get_branch_priority().is_some()
+    }
+
+    pub fn get_branch_priority(&self) -> Option<Priority> {
+        self.stream.as_ref()?.priority
     }
 
     pub fn get_sequencer(&self) -> Option<TimelineId> {
@@ -168,6 +187,10 @@ impl Locks {
 
     pub fn get_prepared(&self, id: AttemptId) -> Option<&LockGrant> {
         self.grants.get(&Owner::Prepared(id))
+    }
+
+    pub fn get_reserved(&self, priority: Priority) -> Option<&LockGrant> {
+        self.grants.get(&Owner::Reserved(priority))
     }
 
     pub fn get_footprint(&self, owner: Owner) -> Option<&Footprint> {
@@ -280,6 +303,14 @@ impl Locks {
         locks.into_iter().flat_map(RowLocks::iter_locks).filter(is_selected).map(|lock| lock.row)
     }
 
+    /// Returns true if `row` conflicts with a prepared lock of `stream` on the application row `key`.
+    pub fn has_stream_conflict(&self, stream: StreamId, key: &Key, row: &RowFootprint) -> bool {
+        let mut locks = self.iter_groups(key).map(|group| group.sample);
+        key[0] >= KeySpace::Object as u8
+            && locks
+                .any(|lock| lock.stream == Some(stream) && lock.is_prepared() && row.find_conflict(lock.row).is_some())
+    }
+
     /// Returns the sums of the lowest and of the highest prepared additions to a cell, apart from the pending batches of `stream`.
     pub fn sum_unordered_additions(&self, key: &Key, column: &[u8], stream: Option<StreamId>) -> [i128; 2] {
         let extremes = self
@@ -345,6 +376,12 @@ impl Locks {
     /// Returns one conflict for each row or range that `request` cannot lock.
     pub fn list_conflicts<'a>(&self, request: LockRequest<'a>) -> Vec<Conflict<'a>> {
         self.list_conflicts_with(request, |_| true)
+    }
+
+    /// Returns the stream of a branch that blocks `request`.
+    pub fn find_blocking_branch(&self, request: LockRequest) -> Option<&Arc<Stream>> {
+        let conflict = self.list_conflicts_with(request, LockGrant::is_branch).pop()?;
+        Some(&self.grants[&conflict.owner].stream.as_ref()?.stream)
     }
 
     /// Like [`Self::list_conflicts`], among the grants that `is_relevant` selects.

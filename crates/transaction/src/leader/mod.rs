@@ -17,6 +17,7 @@ mod inbox;
 mod joint_response;
 mod large_footprints;
 mod legacy;
+mod lock_queue;
 mod locks;
 mod outbox;
 mod pacing;
@@ -45,7 +46,8 @@ pub(crate) use dead_letters::{StoredDeadLetter, list_dead_letters};
 pub(crate) use fetch::MAX_SCAN_BYTES;
 pub(crate) use history::{Change, HistoryAccount};
 pub(crate) use joint_response::JointResponse;
-pub(crate) use locks::LockRequest;
+pub(crate) use lock_queue::StreamedCall;
+use locks::LockRequest;
 pub(crate) use participant::get_record_key;
 pub(crate) use recovery::probe_recipients;
 use rustc_hash::FxHashMap;
@@ -120,6 +122,7 @@ pub(crate) struct Leader {
     reversals: Option<Box<reversals::Reversals>>,
     history: History,
     pub contention: Contention,
+    lock_queue: lock_queue::LockQueue,
     gated: VecDeque<(LogEntryNumber, Gated)>,
     snapshot_reads: snapshot_reads::SnapshotReads,
     /// For each entry that is not committed, in order.
@@ -178,7 +181,8 @@ impl Leader {
             reservation_steps: BTreeMap::new(),
             reversals: None,
             history: History::new(clock),
-            contention: Contention::default(),
+            contention: Contention::new(timeline),
+            lock_queue: Default::default(),
             gated: VecDeque::new(),
             snapshot_reads: Default::default(),
             commit_requests: SmallVec::new(),

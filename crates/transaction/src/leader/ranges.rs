@@ -3,15 +3,20 @@
 use vatline_model::{Key, KeyRange, Scan};
 
 use super::Leader;
-use crate::{Host, cells::Footprint, stream::MAX_STREAMED_BYTES};
+use crate::{
+    Host,
+    cells::Footprint,
+    stream::{MAX_STREAMED_BYTES, RangeRequest},
+};
 
 /// A branch locks ranges after at most this many of its keys.
 const MAX_WIDENED_KEY_COUNT: usize = 8;
 
 impl Leader {
-    /// Returns a range around each entry that `footprint` uses, with `row_count` further rows on either side, and the end of
-    /// its collection, where serial numbers and list indexes go.
-    pub(super) fn find_ranges(&self, host: &mut Host, footprint: &Footprint, row_count: u32) -> Vec<KeyRange> {
+    /// Returns a range around each entry that `footprint` uses in the requested collections, and the end of each of those,
+    /// where serial numbers and list indexes go.
+    pub(super) fn find_ranges(&self, host: &mut Host, footprint: &Footprint, request: &RangeRequest) -> Vec<KeyRange> {
+        let RangeRequest { collections, row_count } = request;
         let mut find_key = |start: &Key, end: &Key, limit, is_reverse| {
             let scan = Scan { range: KeyRange { start: start.clone(), end: end.clone() }, limit, is_reverse };
             let page =
@@ -21,6 +26,7 @@ impl Leader {
         let keys =
             footprint.scans.iter().map(|scan| &scan.range.start).chain(footprint.rows.iter().map(|(key, _)| key));
         let entries = keys.filter_map(|key| Some((key, key.get_collection_range()?)));
+        let entries = entries.filter(|(_, range)| collections.contains(&range.start));
         let mut ranges: Vec<KeyRange> = Vec::new();
         for (key, KeyRange { start, end }) in entries.take(MAX_WIDENED_KEY_COUNT) {
             let start = find_key(&start, key, row_count + 1, true).map_or(start, |previous| previous.get_successor());

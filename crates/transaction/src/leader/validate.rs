@@ -1,29 +1,24 @@
 //! Decides whether a footprint can take effect now: its locks are free, its reads still hold, and its bounds are safe.
 
-use vatline_commit::{
-    AttemptId,
-    stream::{Stream, StreamId},
-};
+use std::sync::Arc;
+
+use vatline_commit::stream::{Stream, StreamId};
 use vatline_model::{Key, Row, Scan, Timelines, decode_counter};
 
-use super::{
-    Leader, LockRequest,
-    locks::{Owner, StreamLock},
-};
+use super::{Leader, LockRequest, StreamedCall, locks::Owner};
 use crate::{
     Host,
     cells::{Addition, Digest, Footprint, RowFootprint, can_grow},
     router::Health,
     services::Services,
-    stream::is_preferred,
-    wire::{Priority, Refusal, Request, SequencerRequest},
+    wire::{Priority, Refusal, Reply, Request, SequencerRequest},
 };
 
 /// Why a streamed footprint cannot go ahead.
 #[derive(Debug)]
 pub(crate) enum Obstacle {
-    /// It may wait for the locks of this attempt.
-    Lock(AttemptId),
+    /// It has a queue entry, and must wait for the locks of this owner.
+    Lock(Owner),
     Refusal(Refusal),
 }
 
@@ -73,7 +68,12 @@ impl Leader {
         priority: Priority,
         freshness: Freshness,
     ) -> Result<(), Refusal> {
-        self.check_footprint(services, host, footprint, priority, freshness)?;
+        self.check_footprint(services, host, footprint, priority, freshness).map_err(|refusal| {
+            match (refusal, self.locks.find_blocking_branch(LockRequest::new(footprint, priority))) {
+                (Refusal::Conflict(rows), Some(stream)) => Refusal::StreamConflict(stream.clone(), rows),
+                (refusal, _) => refusal,
+            }
+        })?;
         let is_reserved = |key| {
             self.locks
                 .get_footprint(Owner::Reserved(priority))
@@ -91,35 +91,19 @@ impl Leader {
 
     /// Checks a branch, or the sequencer's own part of a transaction. Their reads need no validation. `read_row` returns
     /// the row to which the footprint will apply.
-    pub fn check_streamed_footprint(
+    pub(super) fn check_streamed_footprint(
         &mut self,
         services: &mut Services,
         host: &mut Host,
-        stream: &Stream,
+        call: StreamedCall,
         request: LockRequest,
         mut read_row: impl FnMut(&Self, &mut dyn Timelines, &Key) -> Row,
     ) -> Result<(), Obstacle> {
         self.check_outputs(services, host, request.footprint)?;
-        let mut blocker = None;
-        for conflict in self.locks.list_conflicts(request) {
-            conflict.row.into_iter().for_each(|(key, columns)| _ = self.record_conflict(services, host, key, columns));
-            blocker = blocker.max(Some(conflict.owner));
+        if self.contention.is_misdirected(host.now, request.footprint, call) {
+            return Err(Refusal::Conflict(Vec::new()).into());
         }
-        if let Some(owner) = blocker {
-            let grant = self.locks.get_grant(owner).expect("a blocker holds locks");
-            // The branches of a stream that is ending count as older. No more follow, so the wait for them is short.
-            let is_older = match &grant.stream {
-                Some(StreamLock { stream: other, priority: Some(_), .. }) if other.id != stream.id => {
-                    is_preferred(stream, other)
-                }
-                lock => lock.as_ref().and_then(|lock| lock.priority) < Some(request.priority),
-            };
-            let is_overdue = host.now.monotonic > grant.time + services.timeouts().recovery;
-            return Err(match owner {
-                Owner::Prepared(grant) if is_older && !is_overdue => Obstacle::Lock(grant),
-                _ => Refusal::Conflict(Vec::new()).into(),
-            });
-        }
+        self.check_lock_queue(services, host, call, request)?;
         if request.footprint.outcomes.iter().any(|write| self.open_outcomes(host).find_outcome(&write.id).is_some()) {
             return Err(Refusal::Conflict(Vec::new()).into());
         }
@@ -133,11 +117,48 @@ impl Leader {
             }
         }
         for (key, row) in &request.footprint.rows {
-            if !self.has_capacity(key, row, Some(stream), || read_row(self, host.timelines, key)) {
+            if !self.has_capacity(key, row, Some(call.stream), || read_row(self, host.timelines, key)) {
                 return Err(Refusal::TooLarge.into());
             }
         }
         Ok(())
+    }
+
+    /// Like [`Self::check_streamed_footprint`], for the part of `call` in its sequencer's timeline.
+    pub fn check_member(
+        &mut self,
+        services: &mut Services,
+        host: &mut Host,
+        call: StreamedCall,
+        footprint: &Footprint,
+        read_row: impl FnMut(&Self, &mut dyn Timelines, &Key) -> Row,
+    ) -> Result<(), Obstacle> {
+        if self.get_queue_entry(call.priority).is_none() {
+            for (key, row) in &footprint.rows {
+                self.contention.record_request(&services.settings, host.now, (key, row), call, None);
+            }
+        }
+        // No vote tells the root how much the rows of this timeline are used.
+        let rank = self.contention.choose_stream(host.now, footprint).ranks.get_highest();
+        if rank.zip(call.ranks.find_inside(self.timeline)).is_some_and(|(rank, known)| rank != known) {
+            let describe_row = |(key, _): &(Key, RowFootprint)| {
+                self.contention.describe_hot_row(host.now, key, || host.timelines.read_row(self.timeline, key))
+            };
+            let hot_rows = footprint.rows.iter().filter_map(describe_row).collect();
+            services.router.reply(call.attempt.executor, Reply::HotRows { timeline: self.timeline, hot_rows });
+        }
+        let request = LockRequest { stream: Some(call.stream.id), ..LockRequest::new(footprint, call.priority) };
+        self.check_streamed_footprint(services, host, call, request, read_row)?;
+        self.contention.count_uses(host.now, footprint);
+        Ok(())
+    }
+
+    /// Returns this timeline's stream if `footprint` conflicts with one of its pending batches.
+    pub fn find_blocking_stream(&self, footprint: &Footprint) -> Option<&Arc<Stream>> {
+        let has_conflict = |stream: &&Arc<Stream>| {
+            footprint.rows.iter().any(|(key, row)| self.locks.has_stream_conflict(stream.id, key, row))
+        };
+        self.contention.get_own_stream().filter(has_conflict)
     }
 
     /// Returns true if the row is now hot, and has a stream.

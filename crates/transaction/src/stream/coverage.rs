@@ -2,12 +2,17 @@
 
 use std::sync::Arc;
 
-use vatline_model::{Key, KeyRange, KeySpace, Row, RowAddress};
+use vatline_model::{Key, KeyRange, KeySpace, ObjectId, Row, RowAddress, TimelineId};
 
-use super::{Amendment, PreparedBranch};
-use crate::cells::{Addition, CellFootprint, Footprint, Footprints, RowBase, RowFootprint, Schedule, Sending, Write};
+use super::{Amendment, PreparedBranch, RangeRequest, Submission};
+use crate::cells::{
+    Addition, CellFootprint, Footprint, Footprints, RowBase, RowFootprint, Schedule, Sending, Write,
+    get_channel_lock_key,
+};
 
 const MAX_RANGE_ROW_COUNT: u32 = 512;
+/// A method needs positions until this many consecutive calls have used the objects that their roots had predicted.
+const MAX_SELECTION_CREDIT: u8 = 8;
 
 impl PreparedBranch {
     /// Iterates over the ranges of which the snapshot has every row.
@@ -124,69 +129,124 @@ fn covers_addition(key: &Key, escrow: &Addition, addition: &Addition) -> bool {
         && (!key.is_in(KeySpace::ClassCount) || addition.delta <= 0 || escrow.delta > 0)
 }
 
-/// What the branches of a method lock beyond the cells of its predicted execution, because hot values decide them.
+/// What hot values decide in the calls of a method. That is a property of its code, which wrong predictions only reveal.
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Widening {
-    /// If set, a branch also locks the end of each collection that it uses, and this many rows after each used key.
+    /// The fields with a collection in which hot values decide the keys. The other collections are never locked in ranges.
+    ranged_fields: Vec<Key>,
+    /// See [`RangeRequest::row_count`].
     pub range_row_count: Option<u32>,
     /// The counters to which the method adds varying amounts.
     pub counter_columns: Vec<Key>,
+    selection_credit: u8,
+}
+
+/// Iterates over the first key of each scan of `footprint`, and over its rows.
+fn iter_used_keys(footprint: &Footprint) -> impl Iterator<Item = &Key> {
+    footprint.scans.iter().map(|scan| &scan.range.start).chain(footprint.rows.iter().map(|(key, _)| key))
+}
+
+fn iter_objects(footprint: &Footprint) -> impl Iterator<Item = &Key> {
+    let rows = footprint.rows.iter().filter(|(_, row)| row.base != RowBase::New);
+    rows.map(|(key, _)| key).filter(|key| key.is_in(KeySpace::Object) && **key != get_channel_lock_key())
+}
+
+/// Returns the prefix of the collection that has the entry `key`, and the column that holds the collection's id. That is
+/// empty if `inputs` lack its object.
+fn find_collection(inputs: &[(RowAddress, Row)], timeline: TimelineId, key: &Key) -> Option<(Key, Key)> {
+    let prefix = key.get_collection_range()?.start;
+    let (object, id) = prefix[1..].split_at(size_of::<ObjectId>());
+    let address = RowAddress { timeline, key: Key::new(KeySpace::Object).with_suffix(object) };
+    let mut columns = inputs.iter().filter(|(other, _)| *other == address).flat_map(|(_, row)| row.columns());
+    let field = columns.find(|(_, value)| value.ends_with(id)).map(|(name, _)| name.into()).unwrap_or_default();
+    Some((prefix, field))
 }
 
 impl Widening {
-    /// Adds the locks of `previous`, which were not enough, to `footprints`, and learns from the difference.
+    /// Returns the ranges that a branch with `footprint` needs. `inputs` are the rows on which that was predicted.
+    pub fn request_ranges(
+        &self,
+        inputs: &[(RowAddress, Row)],
+        timeline: TimelineId,
+        footprint: &Footprint,
+    ) -> Option<RangeRequest> {
+        let row_count = self.range_row_count?;
+        let used = iter_used_keys(footprint).filter_map(|key| find_collection(inputs, timeline, key));
+        let mut collections: Vec<_> =
+            used.filter(|(_, field)| self.ranged_fields.contains(field)).map(|(prefix, _)| prefix).collect();
+        collections.dedup();
+        (!collections.is_empty()).then_some(RangeRequest { collections, row_count })
+    }
+
+    /// Returns true if hot values select the objects of the method, so that each call needs a position.
+    pub fn is_selecting(&self) -> bool {
+        self.selection_credit > 0
+    }
+
+    /// Records whether a call has used other objects at its turn than its root had predicted.
+    pub fn record_selection(&mut self, has_differed: bool) {
+        self.selection_credit =
+            if has_differed { MAX_SELECTION_CREDIT } else { self.selection_credit.saturating_sub(1) };
+    }
+
+    /// Learns from the difference between `footprints` and the locks of `previous`, which were not enough.
     ///
     /// The ranges grow from `previous_row_count`, with which `previous` was prepared, so concurrent refusals count once.
-    pub fn merge_locks(
+    pub fn compare_locks(
         &mut self,
-        footprints: &mut Footprints,
-        previous: &[PreparedBranch],
+        footprints: &Footprints,
+        inputs: &[(RowAddress, Row)],
+        previous: &Submission,
         previous_row_count: Option<u32>,
     ) {
-        let mut has_new_entry = false;
+        let (sequencer, previous) = (previous.stream.sequencer, &previous.branches);
+        let (mut has_new_entry, mut has_unused_object) = (false, false);
         for branch @ PreparedBranch { timeline, footprint: previous, .. } in previous {
-            let footprint = Arc::make_mut(footprints.entry(*timeline).or_default());
-            let mut entries = footprint.rows.iter().map(|(key, _)| key).filter(|key| key.is_in(KeySpace::Entry));
-            // A branch without entries was a wrong prediction of another kind, such as a failure.
-            has_new_entry |= (!previous.scans.is_empty()
-                || previous.rows.iter().any(|(key, _)| key.is_in(KeySpace::Entry)))
-                && (entries.any(|key| {
-                    previous.get_row(key).is_none() && !branch.snapshot.ranges.iter().any(|range| range.contains(key))
-                }) || footprint.scans.iter().any(|scan| !branch.covers_range(&scan.range)));
-            for (key, old) in previous.rows.iter().filter(|(key, _)| key[0] >= KeySpace::Object as u8) {
-                let index = footprint.rows.binary_search_by(|(other, _)| other.cmp(key)).unwrap_or_else(|index| {
-                    footprint
-                        .rows
-                        .insert(index, (key.clone(), RowFootprint { base: old.base, ..RowFootprint::default() }));
-                    index
-                });
-                self.merge_row(&mut footprint.rows[index].1, old);
-            }
-            for sending in &previous.sends {
-                if !covers_sending(&footprint.sends, sending) {
-                    footprint.sends.push(sending.clone());
+            let footprint = footprints.get(timeline);
+            has_unused_object |=
+                iter_objects(previous).any(|key| footprint.is_none_or(|new| new.get_row(key).is_none()));
+            let Some(footprint) = footprint else { continue };
+            let is_new = |key: &&Key| {
+                previous.get_row(key).is_none() && !branch.snapshot.ranges.iter().any(|range| range.contains(key))
+            };
+            let new_scans = footprint.scans.iter().filter(|scan| !branch.covers_range(&scan.range));
+            let new_keys = footprint.rows.iter().map(|(key, _)| key).filter(is_new);
+            for key in new_keys.chain(new_scans.map(|scan| &scan.range.start)) {
+                // A branch without that collection was a wrong prediction of another kind, such as a failure.
+                if let Some((prefix, field)) = find_collection(inputs, *timeline, key)
+                    && iter_used_keys(previous).any(|key| key.starts_with(&prefix))
+                {
+                    has_new_entry = true;
+                    self.ranged_fields.extend((!self.ranged_fields.contains(&field)).then_some(field));
                 }
+            }
+            for (key, old) in &previous.rows {
+                footprint.get_row(key).into_iter().for_each(|row| self.compare_additions(row, old));
             }
         }
         if has_new_entry {
             let row_count = previous_row_count.map_or(0, |count| (count * 2 + 8).min(MAX_RANGE_ROW_COUNT));
             self.range_row_count = self.range_row_count.max(Some(row_count));
         }
+        // A call that fails instead of succeeding only uses fewer objects, and the reverse only more.
+        let has_new_object = |(timeline, footprint): (&TimelineId, &Arc<Footprint>)| {
+            let old = previous.iter().find(|branch| branch.timeline == *timeline);
+            iter_objects(footprint).any(|key| old.is_none_or(|old| old.footprint.get_row(key).is_none()))
+        };
+        if has_unused_object && footprints.iter().filter(|(timeline, _)| **timeline != sequencer).any(has_new_object) {
+            self.record_selection(true);
+        }
     }
 
-    fn merge_row(&mut self, row: &mut RowFootprint, old: &RowFootprint) {
-        row.is_read_whole |= old.is_read_whole;
-        row.version = None;
-        for CellFootprint { column, is_read, write } in &old.cells {
-            let cell = row.get_or_insert_cell(column);
-            cell.is_read |= is_read;
-            if cell.write == Write::None {
-                cell.write = write.clone();
-            } else if cell.write.is_bounded() && cell.write != *write && !self.counter_columns.contains(column) {
-                // A failed execution keeps the range of its additions, without their sum.
-                let has_same_range = matches!((&cell.write, write), (Write::Add(new), Write::Add(old))
-                    if (new.lowest, new.highest) == (old.lowest, old.highest));
-                self.counter_columns.extend((!has_same_range).then(|| column.clone()));
+    fn compare_additions(&mut self, row: &RowFootprint, old: &RowFootprint) {
+        for CellFootprint { column, write, .. } in row.cells.iter().filter(|cell| cell.write.is_bounded()) {
+            // A failed execution keeps the range of its additions, without their sum.
+            let has_other_range = old.get_cell(column).is_some_and(|old| {
+                !matches!((write, &old.write), (Write::Add(new), Write::Add(old))
+                    if (new.lowest, new.highest) == (old.lowest, old.highest))
+            });
+            if has_other_range && !self.counter_columns.contains(column) {
+                self.counter_columns.push(column.clone());
             }
         }
     }
@@ -235,10 +295,6 @@ mod tests {
             let [payment, refund] = ["pay", "refund"].map(|method| build_footprint(method, schedule.clone()));
             let branch = prepare_branch(payment.clone().into());
             assert!(branch.covers(&payment) && !branch.covers(&refund));
-            let mut footprints = Footprints::from([(TimelineId(1), refund.clone().into())]);
-            Widening::default().merge_locks(&mut footprints, &[branch], None);
-            let branch = prepare_branch(footprints[&TimelineId(1)].clone());
-            assert!(branch.covers(&payment) && branch.covers(&refund));
         }
     }
 

@@ -43,7 +43,7 @@ pub(crate) enum QueuedSubmission {
 
 impl Submission {
     pub fn get_header(&self) -> SubmissionHeader {
-        let is_direct = self.branches.is_empty();
+        let is_direct = self.branches.is_empty() && self.copies.is_none();
         SubmissionHeader { attempt: self.attempt, stream: Stream::clone(&self.stream), is_direct }
     }
 

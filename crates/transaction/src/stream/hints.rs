@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use vatline_commit::stream::Stream;
 use vatline_model::{Key, Now, Row, RowAddress, TimelineId};
 
-use super::{Widening, is_preferred};
+use super::{UseRank, Widening};
 use crate::{cells::RowFootprint, leader::touches_columns, wire::HotRow};
 
 /// On a large cluster a node sees few transactions of a hot row, and should still remember it for the next.
@@ -17,6 +17,7 @@ struct HotHint {
     columns: Vec<Key>,
     copy: Option<Row>,
     sequencer: TimelineId,
+    use_level: u8,
     expires_at: Duration,
 }
 
@@ -27,8 +28,6 @@ pub(crate) struct HotHints {
     streams: BTreeMap<TimelineId, Arc<Stream>>,
     /// For each method that has recently joined a stream, with the expiry.
     widenings: BTreeMap<String, (Widening, Duration)>,
-    /// For each timeline, the preferred stream among those whose calls have recently reserved there, with the expiry.
-    conflicting_streams: BTreeMap<TimelineId, (Arc<Stream>, Duration)>,
 }
 
 impl HotHints {
@@ -37,9 +36,9 @@ impl HotHints {
     }
 
     /// Returns the stream of the row at `address`, if `row` uses hot columns of it.
-    pub fn find_stream(&self, now: Now, address: &RowAddress, row: &RowFootprint) -> Option<&Arc<Stream>> {
+    pub fn find_stream(&self, now: Now, address: &RowAddress, row: &RowFootprint) -> Option<(&Arc<Stream>, UseRank)> {
         let hint = self.get_hint(now, address).filter(|hint| touches_columns(row, &hint.columns))?;
-        self.streams.get(&hint.sequencer)
+        Some((self.streams.get(&hint.sequencer)?, UseRank { level: hint.use_level, timeline: address.timeline }))
     }
 
     /// Iterates over the sequencer of each hot row of `timeline` whose key `is_requested`.
@@ -58,7 +57,7 @@ impl HotHints {
 
     /// Returns the latest known stream of the sequencer of `stream`.
     pub fn get_latest_stream<'a>(&'a self, stream: &'a Arc<Stream>) -> &'a Arc<Stream> {
-        self.streams.get(&stream.sequencer).filter(|known| is_preferred(known, stream)).unwrap_or(stream)
+        self.streams.get(&stream.sequencer).filter(|known| known.id > stream.id).unwrap_or(stream)
     }
 
     /// Records that of `keys` in `timeline`, exactly `hot_rows` are hot.
@@ -75,9 +74,9 @@ impl HotHints {
         if !self.rows.is_empty() {
             keys.into_iter().for_each(|key| drop(self.rows.remove(&RowAddress { timeline, key: key.clone() })));
         }
-        for HotRow { key, columns, row, stream } in hot_rows {
+        for HotRow { key, columns, row, use_level, stream } in hot_rows {
             let expires_at = now.monotonic + HINT_LIFETIME;
-            let hint = HotHint { columns, copy: row, sequencer: stream.sequencer, expires_at };
+            let hint = HotHint { columns, copy: row, sequencer: stream.sequencer, use_level, expires_at };
             self.rows.insert(RowAddress { timeline, key }, hint);
             self.update_stream(stream);
         }
@@ -101,29 +100,6 @@ impl HotHints {
         self.rows.remove(address);
     }
 
-    /// Records that a call of `stream` reserves in `timelines`.
-    pub fn record_conflict(
-        &mut self,
-        now: Now,
-        timelines: impl Iterator<Item = TimelineId>,
-        stream: &Arc<Stream>,
-        lifetime: Duration,
-    ) {
-        if self.conflicting_streams.len() >= MAX_HINT_COUNT {
-            self.conflicting_streams.clear();
-        }
-        for timeline in timelines {
-            if self.get_conflicting_stream(now, timeline).is_none_or(|known| !is_preferred(known, stream)) {
-                self.conflicting_streams.insert(timeline, (stream.clone(), now.monotonic + lifetime));
-            }
-        }
-    }
-
-    pub fn get_conflicting_stream(&self, now: Now, timeline: TimelineId) -> Option<&Arc<Stream>> {
-        let (stream, expiry) = self.conflicting_streams.get(&timeline)?;
-        (now.monotonic < *expiry).then_some(stream)
-    }
-
     pub fn record_method(&mut self, now: Now, method: &str) {
         if !self.is_method_streamed(now, method) {
             self.set_widening(now, method, Widening::default());
@@ -132,6 +108,11 @@ impl HotHints {
 
     pub fn is_method_streamed(&self, now: Now, method: &str) -> bool {
         self.widenings.get(method).is_some_and(|(_, expiry)| now.monotonic < *expiry)
+    }
+
+    /// See [`Widening::is_selecting`].
+    pub fn is_method_selecting(&self, now: Now, method: &str) -> bool {
+        self.widenings.get(method).is_some_and(|(widening, expiry)| now.monotonic < *expiry && widening.is_selecting())
     }
 
     pub fn get_sequencer(&self, now: Now, address: &RowAddress) -> Option<TimelineId> {
@@ -144,6 +125,10 @@ impl HotHints {
     }
 
     pub fn set_widening(&mut self, now: Now, method: &str, widening: Widening) {
+        if let Some(entry) = self.widenings.get_mut(method) {
+            *entry = (widening, now.monotonic + HINT_LIFETIME);
+            return;
+        }
         self.widenings.retain(|_, (_, expiry)| now.monotonic < *expiry);
         self.widenings.insert(method.into(), (widening, now.monotonic + HINT_LIFETIME));
     }

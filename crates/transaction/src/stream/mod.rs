@@ -17,6 +17,7 @@ mod gated;
 mod hints;
 mod mirror;
 mod overlay;
+mod rank;
 mod salvage;
 mod sequencing;
 mod witness;
@@ -30,6 +31,7 @@ pub(crate) use coverage::Widening;
 pub(crate) use encoded::{BranchFootprint, EncodedSubmission};
 pub(crate) use hints::HotHints;
 pub(crate) use mirror::StreamMirrors;
+pub(crate) use rank::{CallRanks, StreamChoice, UseRank};
 pub(crate) use salvage::list_known_batches;
 pub use salvage::recover_lost_batches;
 pub(crate) use sequencing::{PENDING_BATCH_TAG, Sequencers, encode_pending_rows};
@@ -38,25 +40,18 @@ use vatline_commit::{
     AttemptId,
     stream::{Slot, Stream},
 };
-use vatline_model::{Invocation, Key, KeyRange, Row, TimelineId, Timestamp};
+use vatline_model::{Invocation, Key, KeyRange, Row, RowAddress, Scan, TimelineId, Timestamp};
 pub(crate) use witness::StreamWitness;
 
 use crate::{
     cells::Footprint,
     claim::Claim,
+    leader::StreamedCall,
     wire::{HotRow, Priority},
 };
 
 /// The size of a transaction's arguments and rows, or of its amendments, above which it commits alone.
 pub(crate) const MAX_STREAMED_BYTES: usize = 256 << 10;
-
-/// Returns true if transactions that could join either stream should join `stream` rather than `other`.
-pub(crate) fn is_preferred(stream: &Stream, other: &Stream) -> bool {
-    if stream.sequencer == other.sequencer {
-        return stream.id > other.id;
-    }
-    (stream.first_opened_at, stream.sequencer) < (other.first_opened_at, other.sequencer)
-}
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct BranchRequest {
@@ -64,10 +59,19 @@ pub(crate) struct BranchRequest {
     pub stream: Arc<Stream>,
     pub priority: Priority,
     pub footprint: Arc<Footprint>,
-    /// See [`Widening::range_row_count`].
-    pub range_row_count: Option<u32>,
-    /// The transaction has hot rows in several timelines, which should therefore share a stream.
-    pub is_joint: bool,
+    pub range_request: Option<RangeRequest>,
+    pub ranks: CallRanks,
+    /// An older transaction waits for another branch of the attempt, so this one must not wait for any.
+    pub is_contested: bool,
+}
+
+/// The collections in which a branch locks ranges, because hot values decide its keys there.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct RangeRequest {
+    /// The prefix of the keys of each.
+    pub collections: Vec<Key>,
+    /// The further rows on either side of each used key.
+    pub row_count: u32,
 }
 
 /// The vote of a branch.
@@ -85,6 +89,8 @@ pub(crate) struct BranchSnapshot {
     pub watermark: Slot,
     /// Sorted. A vote has only those that differ from the executor's copies, and all rows of the locked ranges.
     pub rows: Vec<(Key, Row)>,
+    /// The vote has brought some of `rows`, so they may not be those on which the root has executed.
+    pub has_voted_rows: bool,
     /// The ranges that are locked for writing.
     pub ranges: Vec<KeyRange>,
 }
@@ -109,4 +115,36 @@ pub(crate) struct Submission {
     pub branches: Vec<PreparedBranch>,
     /// See [`crate::Fetched::vats`].
     pub vats: Vec<(Option<u8>, TimelineId)>,
+    pub ranks: CallRanks,
+    /// See [`BranchRequest::is_contested`].
+    pub is_contested: bool,
+    pub position_need: PositionNeed,
+    /// If present, it has no branches and only requests a [`Prediction`]. These are its root's rows of other timelines.
+    pub copies: Option<Vec<(RowAddress, Row)>>,
+}
+
+/// When a call whose locks are insufficient gets a position.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum PositionNeed {
+    /// Its deadline has passed, so it will not be prepared again.
+    Never,
+    /// If it conflicts with the positions of others.
+    AfterOthers,
+    Always,
+}
+
+/// The rows on which a sequencer expects to execute a call. It has none if the sequencer cannot tell.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Prediction {
+    pub rows: Vec<(RowAddress, Row)>,
+    /// In the sequencer's timeline.
+    pub scans: Vec<(Scan, Vec<(Key, Row)>)>,
+    pub has_position: bool,
+}
+
+impl Submission {
+    pub fn describe_call(&self) -> StreamedCall<'_> {
+        let Self { attempt, ref stream, priority, ranks, is_contested, .. } = *self;
+        StreamedCall { attempt, stream, priority, ranks, is_contested }
+    }
 }

@@ -78,13 +78,7 @@ impl Reservations {
 
 impl Executor {
     /// Fetches the rows of `footprints` again, and holds their locks until the next attempt.
-    pub(super) fn reserve(
-        &mut self,
-        context: &mut Context,
-        mut transaction: Box<Transaction>,
-        footprints: &Footprints,
-    ) {
-        self.choose_retry_stream(context, &mut transaction, footprints);
+    pub(super) fn reserve(&mut self, context: &mut Context, transaction: Box<Transaction>, footprints: &Footprints) {
         let Some(mut transaction) = self.acquire_locks(context, transaction, footprints) else { return };
         transaction.reads.round += 1;
         transaction.reservations.round_count = transaction.reservations.get_round_count() + 1;
@@ -100,7 +94,7 @@ impl Executor {
         // Unrelated objects share a channel, and must not wait for a long execution. See `retry_commit`.
         let omits_channels = is_background && call.is_none_or(|call| call.pending_commit.is_none());
         let last_submission = call.and_then(|call| call.stream_history.last_submission.as_ref());
-        let stream = last_submission.map(|last| &last.stream).or_else(|| self.get_retry_stream(&transaction));
+        let stream = last_submission.map(|last| &last.stream).or_else(|| self.get_blocking_stream(&transaction));
         let stream = stream.filter(|_| can_join_stream);
         let mut round = Round::new(context.host, &self.fetch_window, footprints.len());
         let mut lock_sets = Footprints::new();
@@ -131,6 +125,7 @@ impl Executor {
     }
 
     pub(super) fn release_reservations(&mut self, context: &mut Context, transaction: &mut Transaction) {
+        transaction.release_position(context);
         for timeline in transaction.reservations.timelines.drain(..) {
             let request = Request::Release { priority: transaction.priority, round: transaction.reads.round };
             context.services.router.send_request(context.host, timeline, request, false);

@@ -16,7 +16,7 @@ use crate::{
     Host,
     cells::{Footprint, ScanRead},
     claim::{execute_turn, update_wall_time},
-    leader::{Leader, LockRequest, Obstacle},
+    leader::{Leader, Obstacle},
     services::Services,
     stream::{MAX_STREAMED_BYTES, PreparedBranch, Submission, overlay::Overlay},
     wire::{Position, Refusal, Reply},
@@ -61,7 +61,9 @@ pub(super) struct FormingBatch {
     /// The engine's busy time at the start of the batch.
     initial_busy_time: Duration,
     pub console_lines: Vec<ConsoleLine>,
-    predicted: PredictedRows,
+    pub predicted: PredictedRows,
+    /// The executions that have only predicted a call. They count toward its length.
+    pub prediction_count: usize,
     /// The footprint in the sequencer's timeline, apart from its rows.
     footprint: Footprint,
 }
@@ -70,7 +72,16 @@ impl FormingBatch {
     pub fn new(stream: StreamId, gaps: Gaps, timestamp: Timestamp, initial_busy_time: Duration) -> Self {
         let (predicted, footprint) = (PredictedRows::new(stream, gaps), Footprint::default());
         let (executed, console_lines) = (Vec::new(), Vec::new());
-        Self { timestamp, executed, byte_count: 0, initial_busy_time, console_lines, predicted, footprint }
+        Self {
+            timestamp,
+            executed,
+            byte_count: 0,
+            initial_busy_time,
+            console_lines,
+            predicted,
+            prediction_count: 0,
+            footprint,
+        }
     }
 
     pub fn can_add_submission(&self, services: &Services, host: &Host) -> bool {
@@ -78,7 +89,7 @@ impl FormingBatch {
     }
 
     fn is_within_limits(&self, services: &Services, host: &Host, max_time: Duration) -> bool {
-        self.executed.len() < services.settings.max_batch_length
+        self.executed.len() + self.prediction_count < services.settings.max_batch_length
             && self.byte_count < MAX_BATCH_BYTES
             && (services.settings.is_time_virtual || host.engine.get_busy_time() < self.initial_busy_time + max_time)
     }
@@ -255,12 +266,10 @@ impl FormingBatch {
         let mut claims = footprint.rows.iter().take_while(|(key, _)| key[0] < KeySpace::Object as u8);
         if claims.any(|(key, row)| {
             (row.is_written() || !key.is_in(KeySpace::VatClaim)) && self.predicted.footprints.contains_key(key)
-        }) || leader.contention.is_attracted_elsewhere(host.now, footprint, stream)
-        {
+        }) {
             return Err(Refusal::Conflict(Vec::new()).into());
         }
-        let request = LockRequest { footprint, ranges: &[], priority: submission.priority, stream: Some(stream.id) };
-        leader.check_streamed_footprint(services, host, stream, request, |leader, timelines, key| {
+        leader.check_member(services, host, submission.describe_call(), footprint, |leader, timelines, key| {
             self.predicted.read_row(leader, timelines, key)
         })?;
         let mut is_contended = false;

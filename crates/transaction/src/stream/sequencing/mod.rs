@@ -3,6 +3,9 @@
 mod batch;
 mod gaps;
 mod mirrors;
+mod ordering;
+mod positions;
+mod prediction;
 mod queue;
 mod source;
 mod timeline;

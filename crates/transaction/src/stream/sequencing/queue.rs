@@ -45,6 +45,11 @@ impl SubmissionQueue {
         self.0.push_back(Entry { arrived_at, attempt: header.attempt, is_direct: header.is_direct, submission });
     }
 
+    pub fn push_front(&mut self, arrived_at: Duration, submission: Arc<Submission>) {
+        let SubmissionHeader { attempt, is_direct, .. } = submission.get_header();
+        self.0.push_front(Entry { arrived_at, attempt, is_direct, submission: QueuedSubmission::Decoded(submission) });
+    }
+
     pub fn pop_front(&mut self) -> Option<Arc<Submission>> {
         loop {
             let entry = self.0.pop_front()?;

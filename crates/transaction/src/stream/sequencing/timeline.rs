@@ -15,6 +15,8 @@ use super::{
     batch::{FormingBatch, RemoteWrites},
     gaps::Gaps,
     mirrors::MirrorSearch,
+    ordering::Ordering,
+    positions::Positions,
     queue::SubmissionQueue,
     upgrades::UpgradeIds,
 };
@@ -25,7 +27,10 @@ use crate::{
     leader::{Leader, Obstacle},
     router::Health,
     services::Services,
-    stream::encoded::{QueuedSubmission, SubmissionHeader},
+    stream::{
+        Submission,
+        encoded::{QueuedSubmission, SubmissionHeader},
+    },
     wire::{Body, Reply, Request, Routed, SequencerRequest},
 };
 
@@ -99,6 +104,7 @@ pub(super) struct SequencingTimeline {
     search: Option<MirrorSearch>,
     first_opened_at: Option<Timestamp>,
     queue: SubmissionQueue,
+    positions: Positions,
     /// The wait of the oldest submission that the last batch has left in `queue`.
     queue_delay: Duration,
     /// By grant id, those of the pending batches that have any.
@@ -134,6 +140,11 @@ impl SequencingTimeline {
 
     /// Returns the queued submissions to their roots, which send them to the next leader.
     pub fn stop(mut self, services: &mut Services) {
+        self.positions
+            .discard_positions()
+            .into_iter()
+            .rev()
+            .for_each(|stored| self.queue.push_front(Duration::ZERO, stored));
         while let Some(submission) = self.queue.pop_front() {
             let (timeline, origin) = (submission.stream.sequencer, submission.attempt.executor);
             let request = Request::Sequencer(SequencerRequest::Submit(submission));
@@ -142,11 +153,11 @@ impl SequencingTimeline {
     }
 
     pub fn is_idle(&self) -> bool {
-        self.sequencer.is_empty() && self.search.is_none() && self.queue.is_empty()
+        self.sequencer.is_empty() && self.search.is_none() && self.queue.is_empty() && self.positions.is_empty()
     }
 
     pub fn has_submissions(&self) -> bool {
-        !self.queue.is_empty()
+        !self.queue.is_empty() || self.positions.is_ready()
     }
 
     /// Transactions without branches wait for the pending batches, and then commit directly. If they formed pending batches
@@ -154,7 +165,9 @@ impl SequencingTimeline {
     pub fn is_ready(&self, leader: &Leader) -> bool {
         (self.queue.len() >= EFFICIENT_BATCH_LENGTH || !leader.is_holding_entry())
             && self.sequencer.get_open_stream().is_some()
-            && ((!self.queue.is_empty() && self.open.pending_count == 0) || !self.queue.are_all_direct())
+            && (self.positions.is_ready()
+                || (!self.queue.is_empty() && self.open.pending_count == 0)
+                || !self.queue.are_all_direct())
     }
 
     pub fn handle_request(
@@ -173,6 +186,9 @@ impl SequencingTimeline {
             SequencerRequest::SubmitEncoded(encoded) => {
                 self.queue_submission(leader, services, host, encoded.into_parts())
             }
+            SequencerRequest::ReleasePosition { priority, attempt } => {
+                self.positions.release_position(host.now.monotonic, priority, attempt)
+            }
             SequencerRequest::OfferMirror { mirror, search_start } => {
                 if self.search.take_if(|search| search.start == search_start).is_some() {
                     self.open_stream(leader, services, host, mirror);
@@ -180,7 +196,7 @@ impl SequencingTimeline {
             }
             // An answer would abort the attempt, so a backlog would discard its own oldest entries.
             SequencerRequest::Protocol(SequencerMessage::Inquire(inquiry))
-                if self.queue.has_attempt(inquiry.attempt) => {}
+                if self.queue.has_attempt(inquiry.attempt) || self.positions.has_submission(inquiry.attempt) => {}
             SequencerRequest::Applied { stream, reports } => {
                 self.call_sequencer(leader, services, host, |sequencer, effects| {
                     sequencer.handle_applied_reports(stream, reports, effects)
@@ -223,7 +239,7 @@ impl SequencingTimeline {
         let mut effects = Vec::new();
 
         while batch.can_add_submission(services, host)
-            && let Some(submission) = self.queue.pop_front()
+            && let Some((submission, is_first)) = self.take_submission()
         {
             let attempt = submission.attempt;
             if submission.stream.id != stream.id {
@@ -233,17 +249,18 @@ impl SequencingTimeline {
             if batch.executed.iter().any(|executed| executed.attempt == attempt)
                 || !self.sequencer.admit_attempt(&submission.stream, attempt, &mut effects)
             {
+                leader.dequeue_attempt(services, attempt, submission.priority);
                 continue;
             }
             let reports = submission.branches.iter().map(|branch| (branch.timeline, branch.snapshot.watermark));
             self.sequencer.handle_applied_reports(stream.id, reports, &mut effects);
-            match batch.execute(
-                leader,
-                services,
-                host,
-                (&mut self.open.remote, &mut self.open.upgrade_ids),
-                &submission,
-            ) {
+            let (OpenStream { remote, upgrade_ids, .. }, positions) = (&mut self.open, &mut self.positions);
+            let mut displaced = Vec::new();
+            let result = Ordering { batch: &mut batch, remote, upgrade_ids, positions, displaced: &mut displaced }
+                .order_submission(leader, services, host, &submission, is_first);
+            self.requeue_submissions(host, displaced);
+            let Some(result) = result else { continue };
+            match result {
                 Ok(()) => {}
                 Err(Obstacle::Refusal(refusal)) => {
                     services
@@ -256,6 +273,7 @@ impl SequencingTimeline {
                     continue;
                 }
             }
+            leader.leave_lock_queue(services, submission.priority);
             self.sequencer.close_attempt(attempt);
         }
 
@@ -274,11 +292,25 @@ impl SequencingTimeline {
         self.execute_effects(leader, services, host, effects);
     }
 
+    /// Returns the next submission, with whether it is that of the first position.
+    fn take_submission(&mut self) -> Option<(Arc<Submission>, bool)> {
+        let first = self.positions.take_submission().map(|submission| (submission, true));
+        first.or_else(|| self.queue.pop_front().map(|submission| (submission, false)))
+    }
+
+    fn requeue_submissions(&mut self, host: &Host, submissions: Vec<Arc<Submission>>) {
+        submissions.into_iter().rev().for_each(|submission| self.queue.push_front(host.now.monotonic, submission));
+    }
+
     pub fn handle_timer(&mut self, leader: &mut Leader, services: &mut Services, host: &mut Host) {
         let (horizon, mut effects) = (services.compute_horizon(host.now), Vec::new());
         self.timer_count = self.timer_count.wrapping_add(1);
         self.sequencer.raise_horizon(horizon);
         self.open.remote.trim(horizon);
+        if self.positions.is_overdue(host.now.monotonic, services.timeouts()) {
+            let displaced = self.positions.discard_positions();
+            self.requeue_submissions(host, displaced);
+        }
 
         // The mirror has a stream closed that is idle for `inquiry_timeout`.
         if host.now.monotonic > self.open.appended_at + services.timeouts().inquiry / 2 {
@@ -408,6 +440,8 @@ impl SequencingTimeline {
         let stream = Arc::new(Stream { id, sequencer: leader.timeline, mirror: Some(mirror), first_opened_at });
         tracing::debug!(?stream, "opened a stream");
         services.counters.opened_streams_total += 1;
+        let displaced = self.positions.discard_positions();
+        self.requeue_submissions(host, displaced);
         self.open = OpenStream { appended_at: host.now.monotonic, ..OpenStream::default() };
         self.call_sequencer(leader, services, host, |sequencer, effects| sequencer.open_stream(stream, effects));
     }

@@ -51,6 +51,10 @@ impl UpgradeIds {
             claim: Claim::Outcome { id, retention: Retention::for_upgrade(Some(requester.claim)) },
             branches: Vec::new(),
             vats: Vec::new(),
+            ranks: requester.ranks,
+            is_contested: requester.is_contested,
+            position_need: requester.position_need,
+            copies: None,
         })
     }
 }
