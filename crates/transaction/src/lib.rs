@@ -292,7 +292,8 @@ impl Transactions {
         self.services.router.advance_time(host, &self.services.settings);
         self.call_executor(host, Executor::review_queues);
         self.poll_held_requests(host);
-        self.handle_inputs(host);
+        let waiting_time = self.interrupted_at.map_or(Duration::ZERO, |time| host.now.monotonic - time);
+        self.handle_inputs(host, waiting_time < MAX_RUN_INTERVAL);
         self.services.router.fire_timers(host);
         while let Some(timers) = self.services.timers.pop_due(host.now.monotonic) {
             let is_cold = host.timelines.is_store_cold();
@@ -302,7 +303,6 @@ impl Transactions {
             });
         }
         self.run_bulk_step(host);
-        let waiting_time = self.interrupted_at.map_or(Duration::ZERO, |time| host.now.monotonic - time);
         let scale = (waiting_time.div_duration_f32(MAX_RUN_INTERVAL) as u32).clamp(1, MAX_RUN_SCALE);
         self.run_steps(host, MAX_RUN_TIME, scale, |this, host| {
             this.sequencers.run_batch(&mut this.leaders, &mut this.services, host)
@@ -331,13 +331,15 @@ impl Transactions {
                 leader.ship_queued_messages(&mut self.services, host, channel);
             }
         }
-        let has_backlog = self.executor.has_ready_work() || self.sequencers.has_ready_work(&self.leaders);
+        let has_deferred_requests = !self.inputs.requests.is_empty();
+        let has_backlog =
+            has_deferred_requests || self.executor.has_ready_work() || self.sequencers.has_ready_work(&self.leaders);
         self.interrupted_at = has_backlog.then_some(host.now.monotonic);
         let mut context = Context { host, services: &mut self.services, leaders: &mut self.leaders };
         self.migrations.run_step(&mut self.executor, &mut context, has_backlog);
         self.live_queries.run_step(&mut self.executor, &mut context);
         self.services.router.detour_packets(host);
-        self.executor.has_ready_work()
+        has_deferred_requests || self.executor.has_ready_work()
     }
 
     /// Returns the monotonic time at which `run` is next needed. It is zero while there is queued work.

@@ -3,7 +3,7 @@
 //! Nearly every input is for another of thousands of timelines, whose state is outside the CPU cache. Misses that
 //! overlap cost a tenth of misses that follow each other. Nothing here influences a result.
 
-use std::mem;
+use std::{mem, vec};
 
 use smallvec::SmallVec;
 use vatline_model::{
@@ -20,6 +20,9 @@ use crate::{
     store_reads::LeaderStep,
     wire::{Body, Routed},
 };
+
+/// Requests that would wait for more runs enter the fair queue, which costs a tenth of an ordinary call.
+const MAX_DEFERRED_RUN_COUNT: usize = 5;
 
 pub(crate) type RowList = SmallVec<[RowAddress; 4 * PREFETCH_GROUP_SIZE]>;
 
@@ -41,14 +44,19 @@ impl Inputs {
 }
 
 impl Transactions {
-    pub(crate) fn handle_inputs(&mut self, host: &mut Host) {
+    /// If it `may_defer`, a few requests that exceed the steps of this run wait for the next one, in their order of arrival.
+    pub(crate) fn handle_inputs(&mut self, host: &mut Host, may_defer: bool) {
         mem::take(&mut self.inputs.loaded_steps).into_iter().for_each(|step| self.run_loaded_step(host, step));
         let (mut messages, mut requests) = (mem::take(&mut self.inputs.messages), mem::take(&mut self.inputs.requests));
-        self.drain_in_groups(host, &mut messages, Self::prefetch_messages, Self::dispatch);
+        self.drain_in_groups(host, messages.drain(..), Self::prefetch_messages, Self::dispatch);
         if !requests.is_empty() {
             self.dispatch_waiting_loopback(host);
         }
-        self.drain_in_groups(host, &mut requests, Self::prefetch_requests, |this, host, request| {
+        let step_count = self.executor.count_direct_steps();
+        let is_deferring =
+            may_defer && step_count >= PREFETCH_GROUP_SIZE && requests.len() <= MAX_DEFERRED_RUN_COUNT * step_count;
+        let handled_count = if is_deferring { step_count.min(requests.len()) } else { requests.len() };
+        self.drain_in_groups(host, requests.drain(..handled_count), Self::prefetch_requests, |this, host, request| {
             this.handle_or_hold_request(host, request);
             // A call that has run at once takes the locks of this node before the next one looks at them.
             this.dispatch_loopback(host);
@@ -70,7 +78,7 @@ impl Transactions {
         while !self.services.router.loopback.is_empty() {
             let mut messages = mem::take(&mut self.inputs.own_messages);
             messages.extend(self.services.router.loopback.drain(..));
-            self.drain_in_groups(host, &mut messages, Self::prefetch_messages, Self::dispatch_own_message);
+            self.drain_in_groups(host, messages.drain(..), Self::prefetch_messages, Self::dispatch_own_message);
             self.inputs.own_messages = messages;
         }
     }
@@ -78,11 +86,10 @@ impl Transactions {
     fn drain_in_groups<T>(
         &mut self,
         host: &mut Host,
-        items: &mut Vec<T>,
+        mut remaining: vec::Drain<T>,
         prefetch_group: impl Fn(&Self, &Host, &[T]),
         handle_item: impl Fn(&mut Self, &mut Host, T),
     ) {
-        let mut remaining = items.drain(..);
         while remaining.len() > 0 {
             prefetch_group(self, host, &remaining.as_slice()[..remaining.len().min(PREFETCH_GROUP_SIZE)]);
             remaining.by_ref().take(PREFETCH_GROUP_SIZE).for_each(|item| handle_item(self, host, item));
@@ -120,7 +127,7 @@ impl Transactions {
             _ => None,
         });
         let leaders = self.prefetch_leaders(timelines.clone());
-        if self.executor.has_room_for_direct_turn() {
+        if self.executor.count_direct_steps() > 0 {
             let mut rows = RowList::new();
             for (_, request) in requests {
                 let ClientRequest::Call { id, target, .. } = request else { continue };

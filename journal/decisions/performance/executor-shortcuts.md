@@ -28,8 +28,21 @@ At a fixed rate, a loop that has less to do iterates more often. So part of a sa
 
 ## Direct turns
 
-A call bypasses the queue only while that is empty, and within the 64 steps and 2 ms of one run, which it shares with the queued turns. A slow turn is charged to its
+A call bypasses the queue only if the last run has left that empty, and within the 64 steps and 2 ms of one run, which it shares with the ready turns. A slow turn is charged to its
 vat. A cheap one only updates the mean cost, because an empty queue forgives all debts anyway, and creating the flow was most of the queue's cost.
+
+The first version, like the prototype, required an empty queue. That failed in two common cases. One query or message in a run sent all later calls through the queue,
+and so did the 65th request of an iteration, which is ordinary near the highest rate. Now queued turns only count against the steps, and the requests of up to five runs wait
+in their order of arrival. A longer backlog, a slow turn or a slow iteration moves them to the fair queue.
+
+One node on one core ran the full mix without a hot catalog at 15,000/s, in bursts of 120, beside the first version on another core of a busy machine.
+
+| | First version | Second |
+|---|---|---|
+| Protocol CPU µs per transaction | 45.6, 40.1, 50.2 | 38.2, 37.9, 47.3 |
+| Samples in `executor` and `admission` | 7.8, 7.6, 9.1% | 6.2, 6.2, 6.8% |
+
+With bursts of 25 for each shard, three such pairs showed no difference.
 
 ## Results in the session's head
 

@@ -398,7 +398,7 @@ impl<T> FairQueue<T> {
         }
     }
 
-    /// Like [`Self::charge_flow`], for a turn that has run while the queue was empty. A cheap one leaves no debt, and needs no flow.
+    /// Like [`Self::charge_flow`], for a turn that has run without a backlog. A cheap one leaves no debt, and needs no flow.
     pub fn charge_direct_turn(&mut self, id: FlowId, cost: Duration) {
         if cost.as_secs_f64() < MAX_CHEAP_COST {
             self.cheap_cost.add_sample(cost);

@@ -28,6 +28,8 @@ pub(crate) struct DirectTurns {
     pub count: usize,
     /// The time of the engine.
     pub busy_time: Duration,
+    /// An earlier run has left turns in the queue.
+    has_backlog: bool,
 }
 
 pub(super) enum QueuedTurn {
@@ -74,17 +76,18 @@ impl Transaction {
 }
 
 impl Executor {
-    /// Returns true if nothing waits to run, and the limits of the current run have room.
-    pub(crate) fn has_room_for_direct_turn(&self) -> bool {
-        self.turns.len() == 0
-            && self.direct_turns.count + self.resumed.len() < MAX_RUN_STEPS
-            && self.direct_turns.busy_time <= MAX_RUN_TIME
+    /// Returns how many calls may still run at once. The turns that are ready keep their steps of the current run.
+    pub(crate) fn count_direct_steps(&self) -> usize {
+        if self.direct_turns.has_backlog || self.direct_turns.busy_time > MAX_RUN_TIME {
+            return 0;
+        }
+        MAX_RUN_STEPS.saturating_sub(self.direct_turns.count + self.resumed.len() + self.turns.len())
     }
 
-    /// Runs a client's call at once if the queue would have no other to choose.
+    /// Runs a client's call at once if all ready turns fit into the current run, so that their order does not matter.
     pub(super) fn admit_call(&mut self, context: &mut Context, call: Box<Transaction>) {
         let flow = call.get_flow();
-        let is_direct = self.has_room_for_direct_turn()
+        let is_direct = self.count_direct_steps() > 0
             && self.waiting.len() < context.services.settings.max_running_transactions
             && self.limits.has_room(Resource::Turns)
             && !context.host.timelines.is_backlogged(flow.timeline);
@@ -116,7 +119,7 @@ impl Executor {
     /// Refuses the queued turns and jobs that can no longer start in time. It precedes the inputs of each run.
     pub(crate) fn review_queues(&mut self, context: &mut Context) {
         self.next_review_at = context.host.now.monotonic + REVIEW_INTERVAL;
-        self.direct_turns = DirectTurns::default();
+        self.direct_turns = DirectTurns { has_backlog: self.turns.len() > 0, ..DirectTurns::default() };
         for (turn, overload) in self.turns.begin_review(context.host.now.monotonic) {
             self.refuse_turn(context, turn, overload);
         }
