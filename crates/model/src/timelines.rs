@@ -193,6 +193,10 @@ pub trait Timelines {
     /// after this call, its commit also proves that this node was still the leader at the time of the call.
     fn request_commit(&mut self, timeline: TimelineId, clock: Timestamp, urgency: Urgency) -> LogEntryNumber;
 
+    /// Follows [`Self::request_commit`], and attaches the bytes that `append_message` appends to the open entry. A follower may pass
+    /// them to its own node once that entry is durable on a majority, which can be before [`TimelineEvent::Committed`] is raised here.
+    fn attach_message(&mut self, _timeline: TimelineId, _append_message: &dyn Fn(&mut Vec<u8>)) {}
+
     /// Makes `entry`, which was requested with [`Urgency::Deferred`], commit as soon as it can. It opens no entry.
     fn expedite_commit(&mut self, _timeline: TimelineId, _entry: LogEntryNumber) {}
 

@@ -447,6 +447,7 @@ impl Node {
     pub fn run_turns(&mut self, now: Now, mut perform: impl FnMut(Effect<'_>)) -> bool {
         self.replicator.handle_queued_messages(now);
         self.deliver_timeline_events(now);
+        self.send_attached_replies(now);
         self.poll_deploys(now, &mut perform);
         if now.monotonic >= self.directory.get_next_timeout() {
             self.directory.set_clock(self.transactions.advance_clock(now, Timestamp::default()));
@@ -500,6 +501,7 @@ impl Node {
     pub fn flush_outputs(&mut self, now: Now, mut perform: impl FnMut(Effect<'_>)) {
         self.replicator.flush(now);
         self.deliver_timeline_events(now);
+        self.send_attached_replies(now);
 
         self.held_outputs.release_effects(now, &self.replicator, &mut perform);
         self.drain_replicator(&mut perform);
@@ -677,6 +679,11 @@ impl Node {
             self.directory.handle_timeline_event(now, &mut self.replicator, event);
             self.call_transactions(now, |transactions, host| transactions.handle_timeline_event(host, event));
         }
+    }
+
+    fn send_attached_replies(&mut self, now: Now) {
+        self.replicator
+            .drain_attachments(|clock, messages| self.transactions.send_attached_replies(now, clock, messages));
     }
 
     fn drain_read_jobs(&mut self, perform: &mut impl FnMut(Effect<'_>)) {

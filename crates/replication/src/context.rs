@@ -30,7 +30,7 @@ use crate::{
     peers::Peers,
     read_job::{LoadWaiter, ReadJob, ReadTask},
     replica::idle_index::IdleIndex,
-    replica::{CampaignPriority, Leader},
+    replica::{CampaignPriority, Leader, attachments::Attachments},
     row_cache::{CacheAccount, RowCache},
     sync_progress::SyncProgress,
 };
@@ -65,6 +65,7 @@ pub(crate) struct Context {
     pub followers: Followers,
     pub catch_ups: CatchUps,
     pub pacer: BackgroundPacer,
+    pub attachments: Attachments,
     /// For the small entries of other leaders while the disk is overrun, so that large writers do not stop quiet timelines.
     overrun_reserve: ByteReserve,
     /// While the log is overrun: each leader's commit index, and when it first sent uncommitted entries with that index.
@@ -179,6 +180,7 @@ impl Context {
             followers: Followers::default(),
             catch_ups: CatchUps::default(),
             pacer: BackgroundPacer::new(&config),
+            attachments: Attachments::default(),
             overrun_reserve: ByteReserve::new(config.checkpoint_bytes / 4),
             pending_commits: FxHashMap::default(),
             fence_ceiling,

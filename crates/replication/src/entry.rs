@@ -202,6 +202,8 @@ pub(crate) struct WriteBatch {
     write_bytes: usize,
     turn_count: usize,
     turns: Vec<u8>,
+    /// They are no part of the payload. See `replica/attachments.rs`.
+    pub attachments: Vec<u8>,
 }
 
 impl WriteBatch {

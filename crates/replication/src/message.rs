@@ -322,6 +322,13 @@ pub(crate) enum ReplicaMessage<'a> {
         /// `None` unless the addressed replica exists and has rows.
         report: Option<LogReport>,
     },
+    /// The leader has synced `entry`, whose clock is `clock`. See `replica/attachments.rs`.
+    Attachments {
+        entry: LogPosition,
+        clock: Timestamp,
+        #[serde(with = "serde_bytes")]
+        messages: &'a [u8],
+    },
 }
 
 impl<'a> ReplicaMessage<'a> {

@@ -441,7 +441,9 @@ impl Transactions {
             Body::LeaderReport { timeline, reporter, status, is_serving } => {
                 self.services.router.handle_leader_report(host, timeline, reporter, status, is_serving);
             }
-            Body::Reply(reply) => self.call_executor(host, |executor, context| executor.handle_reply(context, reply)),
+            Body::Reply(reply) | Body::AttachedReply(reply) => {
+                self.call_executor(host, |executor, context| executor.handle_reply(context, reply))
+            }
         }
     }
 

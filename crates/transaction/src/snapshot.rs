@@ -1,9 +1,9 @@
 //! How a query chooses its timestamp. `leader/snapshot_reads.rs` is the other side.
 //!
 //! A query must see every transaction that was acknowledged, or seen by a reader, before it began, although clocks differ.
-//! Each leader of such a transaction had by then seen its entry commit. So when the query first reaches a timeline, the
-//! leader names a **horizon**: the clock of its committed log. A transaction that was logged up to it is **uncertain**, and must be
-//! in the snapshot if it commits.
+//! Each leader of such a transaction had by then seen its entry commit, or had given its vote to a follower. So when the query first
+//! reaches a timeline, the leader names a **horizon**: the clock of the last such entry. A transaction that was logged up to it is
+//! **uncertain**, and must be in the snapshot if it commits.
 //!
 //! The leader therefore reads at a later timestamp if it must, and reports the interval in which its rows are valid. The
 //! query takes the highest start, and reads again only the timelines whose intervals end below it. It keeps the horizons, so

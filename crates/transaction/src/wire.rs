@@ -82,12 +82,15 @@ pub(crate) enum Body {
         is_serving: bool,
     },
     Live(Box<LiveMessage>),
+    /// A follower's copy of a reply that its leader sends too.
+    AttachedReply(Reply),
 }
 
 impl Body {
     /// Returns false if it should never wait for a relay.
     pub fn is_relayable(&self) -> bool {
         match self {
+            Self::AttachedReply(_) => false,
             // A mirror receives few packets. A relay would send as many as it does, one trip later.
             Self::Reply(Reply::Learner { message: LearnerMessage::Receipt(_), .. }) => false,
             // A sequencer has only one mirror, so relays would save nothing.

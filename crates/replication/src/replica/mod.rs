@@ -8,6 +8,7 @@
 //!   know to be committed, also after a restart.
 
 mod catch_up;
+pub(crate) mod attachments;
 mod confirmation;
 mod election;
 mod exclusion;
@@ -349,6 +350,9 @@ impl Replica {
             }
             &ReplicaMessage::FenceAccepted { term, fence } => {
                 return self.handle_fence_acceptance(context, sender, term, fence);
+            }
+            &ReplicaMessage::Attachments { entry, clock, messages } => {
+                return self.handle_attachments(context, entry, clock, messages);
             }
             &ReplicaMessage::FenceRejected { term } => return self.step_down_below_term(context, term),
             ReplicaMessage::Acknowledged { .. } | ReplicaMessage::Conflict => false,

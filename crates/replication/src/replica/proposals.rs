@@ -116,8 +116,9 @@ impl Replica {
         let mut data = mem::take(&mut context.encode_buffer);
         data.clear();
         batch.encode_and_clear(&mut data);
+        self.propose_entry(context, &data, &batch.attachments);
+        batch.attachments.clear();
         context.spare_batches.push(batch);
-        self.propose_entry(context, &data);
         context.encode_buffer = data;
     }
 
@@ -145,26 +146,26 @@ impl Replica {
         let data = payload.take_entry(context.config.fragment_bytes);
         context.uncommitted_bytes += payload.byte_count;
         leader.queued_payloads.pop_front_if(|payload| payload.remaining_entry_count == 0);
-        self.append_proposal(context, &data);
+        self.append_proposal(context, &data, &[]);
         true
     }
 
     /// Requires that no payload is queued.
-    pub(super) fn propose_entry(&mut self, context: &mut Context, data: &[u8]) {
+    pub(super) fn propose_entry(&mut self, context: &mut Context, data: &[u8], attachments: &[u8]) {
         let leader = self.leader.as_deref_mut().expect("only a leader proposes");
         let (next_index, last_index) = (leader.next_index, self.raft.store().last_index());
         assert!(next_index == last_index + 1, "next_index={next_index} does not follow last_index={last_index}");
         leader.next_index += 1;
-        self.append_proposal(context, data);
+        self.append_proposal(context, data, attachments);
     }
 
-    fn append_proposal(&mut self, context: &mut Context, data: &[u8]) {
+    fn append_proposal(&mut self, context: &mut Context, data: &[u8], attachments: &[u8]) {
         let leader = self.leader.as_deref_mut().expect("only a leader proposes");
         leader.set_uncommitted_bytes(context, leader.uncommitted_bytes + data.len());
         context.counters.entries_proposed_total += 1;
         context.counters.entry_bytes_proposed_total += data.len() as u64;
         self.activate_leader(context);
-        if !self.try_append_proposal(context, data) {
+        if !self.try_append_proposal(context, data, attachments) {
             self.append_with_raft(context, data);
         }
     }

@@ -131,7 +131,7 @@ impl Replica {
     }
 
     /// On the leader, appends `data` and sends it, if every follower has been sent all earlier entries.
-    pub(super) fn try_append_proposal(&mut self, context: &mut Context, data: &[u8]) -> bool {
+    pub(super) fn try_append_proposal(&mut self, context: &mut Context, data: &[u8], attachments: &[u8]) -> bool {
         if !self.is_settled_leader() {
             return false;
         }
@@ -154,7 +154,8 @@ impl Replica {
         } else {
             context.queues.unsynced_proposals.push((self.last_sequence, self.timeline, LogPosition { term, index }));
         }
-        for (id, mut delivery) in self.choose_followers(context, index) {
+        let choice = self.choose_followers(context, index);
+        for &(id, mut delivery) in &choice {
             let is_behind =
                 |member: &StreamMember| member.id == id && index > member.matched + MAX_DEFERRED_ENTRY_COUNT;
             if delivery == Delivery::Deferrable
@@ -163,6 +164,11 @@ impl Replica {
                 delivery = Delivery::Immediate;
             }
             self.send_with_delivery(context, id, delivery, &append);
+        }
+        if let [(fastest, Delivery::Awaited { .. }), _] = choice[..]
+            && !attachments.is_empty()
+        {
+            self.send_attachments(context, fastest, data, attachments);
         }
         true
     }

@@ -14,10 +14,10 @@ use vatline_storage::StorageError;
 use super::Replicator;
 use crate::{
     context::{Context, select_reader},
-    entry::{decode_writes, fold_write},
+    entry::{WriteBatch, decode_writes, fold_write},
     read_job::{FinishedRead, LoadWaiter, ReadJob, ReadResult},
     record::RowSlot,
-    replica::{Leader, Replica},
+    replica::{Leader, Replica, attachments::MAX_ATTACHED_BYTES},
     row_cache::{expect_readable, visit_overlaid_rows},
 };
 
@@ -220,6 +220,18 @@ impl Timelines for Replicator {
 
     fn request_commit(&mut self, timeline: TimelineId, clock: Timestamp, urgency: Urgency) -> LogEntryNumber {
         self.with_leader(timeline, |leader, context| leader.request_commit(context, timeline, clock, urgency))
+    }
+
+    fn attach_message(&mut self, timeline: TimelineId, append_message: &dyn Fn(&mut Vec<u8>)) {
+        self.with_leader(timeline, |leader, _| {
+            let Some(WriteBatch { attachments, .. }) = &mut leader.batch else { return };
+            let old_length = attachments.len();
+            append_message(attachments);
+            if attachments.len() > MAX_ATTACHED_BYTES {
+                attachments.truncate(old_length);
+                attachments.shrink_to(MAX_ATTACHED_BYTES);
+            }
+        });
     }
 
     fn expedite_commit(&mut self, timeline: TimelineId, batch: LogEntryNumber) {

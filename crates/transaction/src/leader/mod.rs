@@ -3,10 +3,11 @@
 //!
 //! # Invariants
 //! - Only a fetch reply without a snapshot reveals uncommitted rows. Every other answer waits in `gated` or
-//!   `snapshot_reads`.
+//!   `snapshot_reads`, or at a follower (`attached_replies`).
 //! - A footprint is checked against the locks and applied in one step, unless it holds locks of its own in between.
 
 mod apply;
+mod attached_replies;
 mod branches;
 mod contention;
 mod cut_rows;
@@ -129,6 +130,8 @@ pub(crate) struct Leader {
     commit_requests: SmallVec<[CommitRequest; 2]>,
     /// The clock of the committed log. No uncommitted footprint was logged below it.
     committed_clock: Timestamp,
+    /// The clock when a vote was last attached to its entry.
+    attached_vote_clock: Timestamp,
     committed_entry: Option<LogEntryNumber>,
     pacing: pacing::Pacing,
     /// By destination, those with undelivered messages.
@@ -187,6 +190,7 @@ impl Leader {
             snapshot_reads: Default::default(),
             commit_requests: SmallVec::new(),
             committed_clock: clock,
+            attached_vote_clock: clock,
             committed_entry: None,
             pacing: Default::default(),
             channels: BTreeMap::new(),
@@ -333,6 +337,9 @@ impl Leader {
 
     fn after_paced_commit(&mut self, services: &mut Services, host: &mut Host, gated: Gated) {
         let entry = self.request_paced_commit(services, host);
+        if gated.attach_copy(services, host, self.timeline) {
+            self.attached_vote_clock = services.clock.get_latest();
+        }
         self.gated.push_back((entry, gated));
     }
 

@@ -73,7 +73,7 @@ impl Leader {
             return Validation { last_changes: None, is_current: false, sequencers: BTreeSet::new() };
         };
         // The writers that can have been acknowledged, each as its sequencer if it has one.
-        let horizon = self.committed_clock;
+        let horizon = self.get_horizon();
         let mut writers: BTreeSet<_> = self.locks.iter_prepared().map(|(_, grant)| grant.get_sequencer()).collect();
         writers.retain(|&sequencer| {
             let is_relevant = |grant: &LockGrant| grant.timestamp <= horizon && grant.get_sequencer() == sequencer;

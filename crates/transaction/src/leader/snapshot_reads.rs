@@ -113,7 +113,7 @@ impl Leader {
         let (_, first_contact) = *request.first_contact.get_or_insert((services.node, clock));
         request.is_first_read |= request.horizon.is_none();
         request.horizon.take_if(|(epoch, _)| *epoch != self.epoch);
-        request.horizon.get_or_insert((self.epoch, first_contact.min(self.committed_clock).max(self.election_clock)));
+        request.horizon.get_or_insert((self.epoch, first_contact.min(self.get_horizon()).max(self.election_clock)));
         self.require_fence(services, host, compute_fence(first_contact).max(request.timestamp));
     }
 

@@ -13,6 +13,7 @@ impl GatedQueue {
     /// Releases `gated` when everything written to `timeline` so far, and an entry proposed after this call, is committed.
     pub fn send_after_commit(&mut self, services: &mut Services, host: &mut Host, timeline: TimelineId, gated: Gated) {
         let entry = host.timelines.request_commit(timeline, services.clock.tick(host.now), Urgency::Immediate);
+        gated.attach_copy(services, host, timeline);
         self.0.push_back((entry, gated));
     }
 

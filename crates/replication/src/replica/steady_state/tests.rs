@@ -84,7 +84,7 @@ impl TestReplica {
                     replica.activate_leader(context);
                     replica.append_with_raft(context, &data);
                 } else {
-                    replica.propose_entry(context, &data);
+                    replica.propose_entry(context, &data, &[]);
                 }
             }
             Input::Sync => {
