@@ -115,6 +115,16 @@ pub enum StoreRead {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub struct ReadTicket(pub u64);
 
+/// A follower that forms a majority with the leader of `term`. If both still have these roles after some instant, no later
+/// leader had been elected at that instant.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct QuorumFollower {
+    pub term: u64,
+    pub node: NodeId,
+    /// Tells the replica from others that `node` has hosted.
+    pub serial: u32,
+}
+
 /// The row methods may be called only between `LeadershipGained` and `LeadershipLost`. The node delivers all pending
 /// events after each input to replication and before any other call into an upper layer. No method here raises one.
 pub trait Timelines {
@@ -203,6 +213,21 @@ pub trait Timelines {
     /// Asks for a proof that this node still leads `timeline` at the time of the call, and that the clock of every later
     /// leader starts at or above `fence`. It writes no entry. `fence` must be above that of the previous call in the epoch.
     fn request_confirmation(&mut self, timeline: TimelineId, fence: Timestamp);
+
+    /// Returns the fastest follower for which [`Self::has_majority_with`] holds.
+    fn choose_quorum_follower(&self, _timeline: TimelineId) -> Option<QuorumFollower> {
+        None
+    }
+
+    /// Returns true if this node leads `timeline` in the term of `follower`, and every election needs one of the two.
+    fn has_majority_with(&self, _timeline: TimelineId, _follower: QuorumFollower) -> bool {
+        false
+    }
+
+    /// Returns true if the local replica is `follower`, and still follows the leader of its term.
+    fn is_following(&self, _timeline: TimelineId, _follower: QuorumFollower) -> bool {
+        false
+    }
 
     /// Ends the open entry if it is full and no write has followed the last [`Self::request_commit`]. The earlier writes
     /// can then commit without the later ones. A call before each transaction bounds the size of a log entry.

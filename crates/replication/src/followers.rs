@@ -117,6 +117,11 @@ impl Followers {
         ranked.into_iter().enumerate().map(register_request).collect()
     }
 
+    /// Returns the expected latency of a request to `node`, as [`Self::choose_recipients`] ranks it.
+    pub fn estimate_cost(&self, now: Duration, node: NodeId) -> Duration {
+        self.nodes.get(&node).map_or(Duration::MAX, |follower| follower.estimate_cost(now))
+    }
+
     /// Registers the leader's own sync as a request to its node, if the followers of `choice` are no majority without it.
     pub fn await_own_sync(
         &mut self,

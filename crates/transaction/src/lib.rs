@@ -81,7 +81,7 @@ use crate::{
     store_reads::LeaderStep,
     stream::{Sequencers, StreamMirrors, StreamWitness},
     timers::Timer,
-    wire::{Body, Request, Routed},
+    wire::{Body, FetchResult, Reply, Request, Routed},
     witness::AttemptWitness,
 };
 
@@ -440,6 +440,11 @@ impl Transactions {
             }
             Body::LeaderReport { timeline, reporter, status, is_serving } => {
                 self.services.router.handle_leader_report(host, timeline, reporter, status, is_serving);
+            }
+            Body::CheckFollower { origin, task, round, timeline, follower } => {
+                let result =
+                    FetchResult::FollowerChecked { is_following: host.timelines.is_following(timeline, follower) };
+                self.services.router.reply(origin, Reply::Fetched { task, round, timeline, result });
             }
             Body::Reply(reply) | Body::AttachedReply(reply) => {
                 self.call_executor(host, |executor, context| executor.handle_reply(context, reply))

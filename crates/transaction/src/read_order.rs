@@ -23,7 +23,7 @@ use std::{
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use vatline_commit::Process;
-use vatline_model::{KeyRange, KeySpace, NodeId, TimelineId, Timestamp};
+use vatline_model::{KeyRange, KeySpace, NodeId, QuorumFollower, TimelineId, Timestamp};
 
 use crate::{
     cells::{Digest, Footprint, Footprints, ScanRead},
@@ -81,6 +81,8 @@ pub(crate) struct ValidationRequest {
     /// See [`crate::snapshot::SnapshotRequest::known_clock`].
     pub known_clock: Timestamp,
     pub reads: Arc<Footprint>,
+    /// The root asks it in the same round, which spares the leader a confirmation.
+    pub follower: Option<QuorumFollower>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -89,6 +91,8 @@ pub(crate) struct Validation {
     pub last_changes: Option<LastChanges>,
     /// No change of those cells above the timestamp can have been acknowledged, other than through `sequencers`.
     pub is_current: bool,
+    /// The leader is not confirmed, so nothing here holds without the answer of [`ValidationRequest::follower`].
+    pub needs_follower: bool,
     pub sequencers: BTreeSet<TimelineId>,
 }
 
@@ -118,6 +122,7 @@ impl Contact {
 struct TimelineReads {
     contact: Contact,
     horizon: Timestamp,
+    follower: Option<QuorumFollower>,
     /// One for each leader that has sent rows.
     changes: Vec<LastChanges>,
     is_validated: bool,
@@ -157,11 +162,12 @@ impl ReadOrder {
         let reads = self.timelines.entry(timeline).or_insert_with(|| TimelineReads {
             contact: Contact { clock, ..first_contact.clone() },
             horizon: Timestamp::default(),
+            follower: None,
             changes: Vec::new(),
             is_validated: false,
             validation_sequencers: BTreeSet::new(),
         });
-        reads.horizon = validity.horizon.1;
+        (reads.horizon, reads.follower) = (validity.horizon.1, validity.follower);
         self.sequencers.extend(&validity.sequencers);
         if fetch.is_empty() {
             return;
@@ -174,6 +180,10 @@ impl ReadOrder {
             None => reads.changes.push(changes.clone()),
         }
         add_ranges(self.ranges.entry(timeline).or_default(), fetch);
+    }
+
+    pub fn get_follower(&self, timeline: TimelineId) -> Option<QuorumFollower> {
+        self.timelines.get(&timeline)?.follower
     }
 
     pub fn record_validation(&mut self, timeline: TimelineId, validation: Validation) {

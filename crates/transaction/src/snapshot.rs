@@ -15,7 +15,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
-use vatline_model::{Epoch, NodeId, TimelineId, Timestamp};
+use vatline_model::{Epoch, NodeId, QuorumFollower, TimelineId, Timestamp};
 
 use crate::read_order::LastChanges;
 
@@ -30,6 +30,8 @@ pub(crate) struct SnapshotRequest {
     pub is_long: bool,
     /// A reading of the likely leader's clock from before the query's first request.
     pub known_clock: Timestamp,
+    /// The rows may precede the confirmation of their leader.
+    pub defers_confirmation: bool,
     /// The leader notes that the request arrived without a horizon, so the query has no other rows of the timeline.
     #[serde(skip)]
     pub is_first_read: bool,
@@ -45,6 +47,10 @@ pub(crate) struct Validity {
     /// The rows may lack an uncertain transaction unless the timestamp has reached the horizons of these timelines.
     pub sequencers: BTreeSet<TimelineId>,
     pub last_changes: LastChanges,
+    /// If present, nothing here holds until the leader reports the confirmation of this fence.
+    pub pending_fence: Option<Timestamp>,
+    /// For [`crate::read_order::ValidationRequest::follower`].
+    pub follower: Option<QuorumFollower>,
 }
 
 #[derive(Debug, Default)]
@@ -95,6 +101,7 @@ impl Snapshot {
             asked_timelines: asked_timelines.iter().copied().filter(|&other| other != timeline).collect(),
             is_long,
             known_clock,
+            defers_confirmation: false,
             is_first_read: false,
         }
     }
@@ -144,6 +151,8 @@ mod tests {
             horizon: (Epoch(1), Timestamp(horizon)),
             start: Timestamp(start),
             end: Timestamp(end),
+            pending_fence: None,
+            follower: None,
             sequencers: sequencers.iter().copied().map(TimelineId).collect(),
             last_changes: LastChanges {
                 process: vatline_commit::Process { node: NodeId(timeline), incarnation: 0 },

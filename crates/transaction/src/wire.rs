@@ -10,7 +10,9 @@ use vatline_commit::{
         WitnessMessage,
     },
 };
-use vatline_model::{Condition, Key, LeaderStatus, Message, NodeId, Row, RowAddress, Scan, TimelineId, Timestamp};
+use vatline_model::{
+    Condition, Epoch, Key, LeaderStatus, Message, NodeId, QuorumFollower, Row, RowAddress, Scan, TimelineId, Timestamp,
+};
 
 use crate::{
     admission::{Load, Resource},
@@ -82,6 +84,14 @@ pub(crate) enum Body {
         is_serving: bool,
     },
     Live(Box<LiveMessage>),
+    /// Accompanies a [`ValidationRequest`] that names `follower`. It is answered with [`FetchResult::FollowerChecked`].
+    CheckFollower {
+        origin: NodeId,
+        task: TaskId,
+        round: u32,
+        timeline: TimelineId,
+        follower: QuorumFollower,
+    },
     /// A follower's copy of a reply that its leader sends too.
     AttachedReply(Reply),
 }
@@ -305,6 +315,8 @@ pub(crate) enum FetchMode {
     Snapshot(Box<SnapshotRequest>),
     /// No rows, but whether those of a snapshot are still current.
     Validate(Box<ValidationRequest>),
+    /// No rows, but [`FetchResult::Confirmed`] for all earlier reads from this leader.
+    Confirm,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -326,6 +338,15 @@ pub(crate) enum FetchResult {
         byte_count: usize,
     },
     Validated(Box<Validation>),
+    /// A majority has confirmed the leader of `epoch` with `fence`. See [`Validity::pending_fence`].
+    Confirmed {
+        epoch: Epoch,
+        fence: Timestamp,
+    },
+    /// Answers [`Body::CheckFollower`].
+    FollowerChecked {
+        is_following: bool,
+    },
     /// Answers a reservation that fetches nothing, with a reading of the leader's clock.
     Reserved {
         process: Process,

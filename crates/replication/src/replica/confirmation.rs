@@ -4,6 +4,8 @@
 //! it. If a majority has, no later leader had been elected when it was sent. Every vote carries the voter's fence, so the
 //! next leader learns it from the intersection of the two majorities, and starts its clock above it.
 //!
+//! A third node can also prove the leadership, without a fence: it asks the leader and a [`QuorumFollower`] in parallel.
+//!
 //! # Invariants
 //! - A replica's acceptance counts only when [`crate::fence_ceiling`] covers it durably.
 //! - Only the majorities of consecutive memberships intersect, so a leader logs its fence before each membership entry.
@@ -12,7 +14,7 @@
 use std::mem;
 
 use smallvec::SmallVec;
-use vatline_model::{TimelineEvent, Timestamp};
+use vatline_model::{QuorumFollower, TimelineEvent, Timestamp};
 
 use super::Replica;
 use crate::{
@@ -152,6 +154,30 @@ impl Replica {
             context.events.push_back(TimelineEvent::Confirmed { timeline: self.timeline, fence });
         }
         accepted.retain(|(_, fence)| *fence > *confirmed);
+    }
+
+    pub fn choose_quorum_follower(&self, context: &Context) -> Option<QuorumFollower> {
+        let followers = self.other_members().map(|member| self.describe_follower(member.id));
+        followers
+            .filter(|&follower| self.has_majority_with(context, follower))
+            .min_by_key(|follower| context.followers.estimate_cost(context.now, follower.node))
+    }
+
+    pub fn has_majority_with(&self, context: &Context, follower: QuorumFollower) -> bool {
+        self.leader.as_ref().is_some_and(|leader| !leader.change.is_forming_pair)
+            && self.membership().is_majority(|member| {
+                member.id == self.member.id
+                    || (self.describe_follower(member.id) == follower && self.is_available(context, member))
+            })
+    }
+
+    /// A restarted replica knows its leader only after that node has had the chance to object to its disk.
+    pub fn is_following(&self, context: &Context, follower: QuorumFollower) -> bool {
+        context.is_ready && self.get_known_leader().is_some() && self.describe_follower(self.member.id) == follower
+    }
+
+    fn describe_follower(&self, ReplicaId { node, serial }: ReplicaId) -> QuorumFollower {
+        QuorumFollower { term: self.raft.term, node, serial }
     }
 
     /// Keeps the leaders for which this replica votes from now on above `fence`.

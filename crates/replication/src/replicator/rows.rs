@@ -4,8 +4,8 @@ use std::{collections::BTreeMap, ops::ControlFlow, time::Duration};
 
 use smallvec::SmallVec;
 use vatline_model::{
-    FailureDetector, IdleVats, Key, KeyRange, LeaderStatus, LogEntryNumber, Now, ReadTicket, Row, RowAddress, Scan,
-    ScanPage, StoreRead, TimelineId, TimelineSet, Timelines, Timestamp, TurnRecord, Urgency,
+    FailureDetector, IdleVats, Key, KeyRange, LeaderStatus, LogEntryNumber, Now, QuorumFollower, ReadTicket, Row,
+    RowAddress, Scan, ScanPage, StoreRead, TimelineId, TimelineSet, Timelines, Timestamp, TurnRecord, Urgency,
     prefetch::{PREFETCH_GROUP_SIZE, prefetch_value},
 };
 
@@ -240,6 +240,18 @@ impl Timelines for Replicator {
 
     fn request_confirmation(&mut self, timeline: TimelineId, fence: Timestamp) {
         self.with_replica(timeline, |replica, context| replica.request_confirmation(context, fence));
+    }
+
+    fn choose_quorum_follower(&self, timeline: TimelineId) -> Option<QuorumFollower> {
+        self.replicas.get(&timeline)?.choose_quorum_follower(&self.context)
+    }
+
+    fn has_majority_with(&self, timeline: TimelineId, follower: QuorumFollower) -> bool {
+        self.replicas.get(&timeline).is_some_and(|replica| replica.has_majority_with(&self.context, follower))
+    }
+
+    fn is_following(&self, timeline: TimelineId, follower: QuorumFollower) -> bool {
+        self.replicas.get(&timeline).is_some_and(|replica| replica.is_following(&self.context, follower))
     }
 
     fn set_entry_held(&mut self, timeline: TimelineId, is_held: bool) {

@@ -1,5 +1,7 @@
 //! The harness checks each confirmation, and the clock of each new leader. These tests set up the cases.
 
+use vatline_model::Timelines;
+
 use crate::*;
 
 /// Node 1 has confirmed a fence with node 2 alone, and has no entry with such a clock.
@@ -76,4 +78,44 @@ fn deposed_leader_is_not_confirmed() {
     let fence = cluster.request_confirmation(NODE_1, TIMELINE);
     cluster.run_until(ms(5), |cluster| cluster.find_leader(TIMELINE) != Some(NODE_1));
     assert!(cluster.timelines[&TIMELINE].confirmed_fence < fence);
+}
+
+#[test]
+fn leader_and_one_follower_are_no_majority_of_four_voters() {
+    let mut cluster = start_idle_cluster(4, 1, |_| {});
+    let follower = cluster.get_replicator(NODE_1).choose_quorum_follower(TIMELINE).unwrap();
+    cluster.get_replicator(NODE_1).reconfigure(TIMELINE, 1, &[NODE_1, follower.node, NodeId(4)]);
+    cluster.run_until(ms(3_000), |cluster| cluster.describe_replica(NODE_1, TIMELINE).voters.len() == 4);
+    assert!(!cluster.get_replicator(NODE_1).has_majority_with(TIMELINE, follower));
+}
+
+#[test]
+fn leader_and_one_of_two_voters_of_a_host_are_no_majority() {
+    let mut cluster = start_idle_cluster(3, 1, |_| {});
+    let follower = cluster.get_replicator(NODE_1).choose_quorum_follower(TIMELINE).unwrap();
+    cluster.add_node(follower.node.with_shard(1));
+    let target = [NODE_1, NODE_2, NODE_3].map(|node| node.with_shard((node == follower.node).into()));
+    cluster.get_replicator(NODE_1).reconfigure(TIMELINE, 1, &target);
+    cluster.run_until(ms(3_000), |cluster| cluster.describe_replica(NODE_1, TIMELINE).voters.len() == 4);
+    assert!(!cluster.get_replicator(NODE_1).has_majority_with(TIMELINE, follower));
+}
+
+#[test]
+fn restarted_follower_confirms_no_leader_that_has_not_checked_its_disk() {
+    let mut cluster = start_idle_cluster(3, 1, |_| {});
+    let follower = cluster.get_replicator(NODE_1).choose_quorum_follower(TIMELINE).unwrap();
+    assert!(cluster.get_replicator(follower.node).is_following(TIMELINE, follower));
+    cluster.crash_node(follower.node);
+    cluster.cut_node(follower.node);
+    cluster.start_node(follower.node);
+    cluster.run_until(ms(10_000), |cluster| cluster.get_replicator(follower.node).is_ready());
+    assert!(!cluster.get_replicator(follower.node).is_following(TIMELINE, follower));
+}
+
+#[test]
+fn idle_timeline_has_no_leadership_to_confirm() {
+    let mut cluster = start_idle_cluster(3, 1, |_| {});
+    let follower = cluster.get_replicator(NODE_1).choose_quorum_follower(TIMELINE).unwrap();
+    cluster.get_replicator(NODE_1).deactivate_timeline(TIMELINE, None);
+    assert!(!cluster.get_replicator(NODE_1).has_majority_with(TIMELINE, follower));
 }

@@ -120,6 +120,8 @@ pub struct Cluster {
     pub step_probability: f64,
     /// The probability that a leader requests a confirmation in a millisecond.
     pub confirmation_probability: f64,
+    /// Whether each step attaches its number to its entry.
+    pub is_attaching: bool,
     /// If present, it collects every message as `(sender, recipient, bytes)`.
     pub recorded_messages: Option<Vec<(NodeId, NodeId, Vec<u8>)>>,
     /// Whether the state store shows a checkpoint for a while before its job has finished, as a real one does.
@@ -146,6 +148,7 @@ impl Cluster {
             message_fault_probability: 0.0,
             step_probability: 0.05,
             confirmation_probability: 0.0,
+            is_attaching: false,
             recorded_messages: None,
             is_checkpoint_visible_early: false,
             frame_count: 0,
@@ -433,6 +436,11 @@ impl Cluster {
             leadership.stale_fence.get_or_insert(self.last_fence);
         }
         replicator.request_confirmation(timeline, self.last_fence);
+        let follower = replicator.choose_quorum_follower(timeline).filter(|_| leadership.stale_fence.is_some());
+        if let Some(follower) = follower.filter(|follower| self.is_running(follower.node)) {
+            let is_following = self.get_replicator(follower.node).is_following(timeline, follower);
+            assert!(!is_following, "follower={follower:?} confirms a deposed leader: timeline={timeline}");
+        }
         self.last_fence
     }
 
@@ -447,12 +455,22 @@ impl Cluster {
         let Leadership { model, pending, .. } = leaderships.get_mut(&timeline).unwrap();
         model.run_step(replicator, timeline, &mut self.rng);
         pending.insert(replicator.request_commit(timeline, Timestamp(model.step_count), urgency), model.step_count);
+        if self.is_attaching {
+            replicator.attach_message(timeline, &|output| append_encoded(output, &(timeline, model.step_count)));
+        }
     }
 
     fn drain_outputs(&mut self, node: NodeId) {
         let machine = self.machines.get_mut(&node).unwrap();
         let process = machine.process.as_mut().unwrap();
         machine.is_disk_copied &= !process.replicator.is_ready();
+        process.replicator.drain_attachments(|clock, messages| {
+            for (timeline, step_count) in decode_sequence::<(TimelineId, u64)>(messages) {
+                assert!(clock.0 >= step_count, "clock={clock:?} precedes the entry of step_count={step_count}");
+                let history = self.timelines.get_mut(&timeline).unwrap();
+                history.acknowledged_step_count = history.acknowledged_step_count.max(step_count);
+            }
+        });
         process.batches.extend(process.replicator.poll_log_batch());
         process.read_jobs.extend(std::iter::from_fn(|| process.replicator.poll_read_job()));
         if let Some(job) = process.replicator.poll_checkpoint_job() {

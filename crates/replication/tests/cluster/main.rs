@@ -1,5 +1,6 @@
 //! Deterministic tests of several replicators. All durations are simulated time.
 
+mod attachments;
 mod backups;
 mod catch_up;
 mod checkpoints;

@@ -45,6 +45,7 @@ fn create_cluster(seed: u64) -> Cluster {
         }
     });
     (cluster.step_probability, cluster.confirmation_probability) = (0.02, 0.02);
+    cluster.is_attaching = true;
     for _ in 0..TIMELINE_COUNT {
         let nodes = draw_nodes(&mut cluster);
         cluster.create_timelines(1, &nodes);

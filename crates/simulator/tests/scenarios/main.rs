@@ -35,6 +35,7 @@ mod migrations;
 mod object_size;
 mod peak;
 mod queries;
+mod query_confirmations;
 mod readiness;
 mod record;
 mod recovery;

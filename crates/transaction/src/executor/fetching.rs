@@ -4,7 +4,10 @@ use std::{collections::BTreeMap, time::Duration};
 
 use vatline_model::{ErrorCode, Failure, Lane, Row, TimelineId};
 
-use super::{Executor, JobId, Phase, Transaction, requests::describe_unavailable, round::Round, stages::Stage};
+use super::{
+    Executor, JobId, Phase, Transaction, requests::describe_unavailable, round::Round, snapshot_reads::SnapshotStep,
+    stages::Stage,
+};
 use crate::{
     Host, Output,
     cells::Needs,
@@ -69,8 +72,9 @@ impl Executor {
             true => !transaction.must_defer_for(context, timeline),
             false => !context.services.router.is_presumed_lost(context.host, timeline),
         });
+        let is_query = transaction.is_query();
         if let Some(read) = &mut transaction.reads.snapshot_read {
-            self.plan_snapshot_reads(context, read, transaction.lane, &mut fetches, create_fetch);
+            self.plan_snapshot_reads(context, read, (transaction.lane, is_query), &mut fetches, create_fetch);
         }
         let mut round = Round::new(context.host, &self.fetch_window, fetches.len());
         round.blocking_timeline = needs.blocking_timeline;
@@ -93,15 +97,26 @@ impl Executor {
         &mut self,
         context: &mut Context,
         task: TaskId,
-        round_number: u32,
+        mut round_number: u32,
         timeline: TimelineId,
         result: FetchResult,
     ) {
         let Some(transaction) = self.waiting.get_mut(&task) else {
             return;
         };
+        if let FetchResult::Confirmed { epoch, fence } = result {
+            let Some(read) = &mut transaction.reads.snapshot_read else { return };
+            read.confirmations.record_confirmation(timeline, epoch, fence);
+            if !matches!(read.step, SnapshotStep::Confirming(_)) {
+                return;
+            }
+            // It has the number of the round that has read the rows.
+            if read.confirmations.is_confirmed(timeline) {
+                round_number = transaction.reads.round;
+            }
+        }
         let Phase::Fetching(round) = &mut transaction.phase else { return };
-        let Some(pending) = round.take_pending(timeline, round_number) else { return };
+        let Some(mut pending) = round.take_pending(timeline, round_number) else { return };
         let mut transaction = self.waiting.remove(&task).expect("the transaction was just found");
         let Phase::Fetching(mut round) = std::mem::replace(&mut transaction.phase, Phase::Ready) else {
             unreachable!()
@@ -148,9 +163,15 @@ impl Executor {
                 }
             }
             FetchResult::Validated(validation) => {
-                if let Some(read) = &mut transaction.reads.snapshot_read {
-                    read.order.record_validation(timeline, *validation);
+                pending.follower_check.validation = Some(validation);
+                transaction.review_validation(&mut round, timeline, pending);
+            }
+            FetchResult::FollowerChecked { is_following } => {
+                pending.follower_check.is_following |= is_following;
+                if !is_following {
+                    pending.send_without_follower(context.services, context.host, timeline);
                 }
+                transaction.review_validation(&mut round, timeline, pending);
             }
             FetchResult::Reserved { process, clock } => context.services.known_clocks.record_reading(process, clock),
             // The locked row may lie between those that the query reads.
@@ -164,6 +185,7 @@ impl Executor {
                 // The locked row may be one that the query only prefetched.
                 transaction.reads.is_prefetching = false;
             }
+            FetchResult::Confirmed { .. } => {}
             FetchResult::Deferred { byte_count } => round.defer_fetch(timeline, pending, byte_count),
         }
         self.continue_round(context, transaction, round);

@@ -30,6 +30,9 @@ impl Executor {
         if query.needs_order_proof(&completion) {
             return self.start_validation(context, query, completion);
         }
+        if query.lacks_confirmation(context.host) {
+            return self.await_confirmations(context, query, completion.verdict);
+        }
         query.end_snapshot_reads();
         context.services.counters.queries_total += 1;
         query.publish_console_lines(context.host);

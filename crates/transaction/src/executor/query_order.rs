@@ -9,11 +9,11 @@
 
 use std::{sync::Arc, time::Duration};
 
-use vatline_model::Lane;
+use vatline_model::{Lane, TimelineId};
 
 use super::{
     Executor, Transaction,
-    round::{Round, fetch_lock_set},
+    round::{PendingFetch, Round, fetch_lock_set},
     snapshot_reads::{SnapshotRead, SnapshotStep},
     stages::Completion,
 };
@@ -50,6 +50,14 @@ impl SnapshotRead {
 }
 
 impl Transaction {
+    /// Takes in the validation of `pending`, or returns `pending` to `round` if it needs another answer.
+    pub(super) fn review_validation(&mut self, round: &mut Round, timeline: TimelineId, mut pending: PendingFetch) {
+        match pending.follower_check.take_validation().zip(self.reads.snapshot_read.as_mut()) {
+            Some((validation, read)) => read.order.record_validation(timeline, *validation),
+            None => round.restore_pending(timeline, pending),
+        }
+    }
+
     /// Returns true if `completion`, which no commit validates, comes from a snapshot whose order is not proven.
     pub(super) fn needs_order_proof(&self, completion: &Completion) -> bool {
         // Reservations for each call that needs a lost timeline would delay the calls that do not.
@@ -82,7 +90,11 @@ impl Executor {
         let mut round = Round::new(context.host, &self.fetch_window, footprints.len());
         for (timeline, reads) in footprints {
             let known_clock = read.order.get_known_clock(context.services.router.choose_node(context.host, timeline));
-            let request = ValidationRequest { timestamp: read.snapshot.get_timestamp(), known_clock, reads };
+            // The way through a hub's relay is no shorter than that through the leader.
+            let follower = read.order.get_follower(timeline).filter(|follower| {
+                transaction.lane == Lane::Inline && !context.services.router.relays.is_hub(follower.node)
+            });
+            let request = ValidationRequest { timestamp: read.snapshot.get_timestamp(), known_clock, reads, follower };
             let mode = FetchMode::Validate(Box::new(request));
             let fetch = fetch_lock_set(transaction.id, transaction.reads.round, &Footprint::default(), mode);
             round.send(context.services, context.host, timeline, fetch, false);
@@ -96,6 +108,7 @@ impl Executor {
         context: &mut Context,
         mut transaction: Box<Transaction>,
     ) -> Option<Box<Transaction>> {
+        let lacks_confirmation = transaction.lacks_confirmation(context.host);
         let has_reserved_once = transaction.reservations.get_round_count() == 1;
         let Some(read) = transaction.reads.get_active_snapshot() else { return Some(transaction) };
         match std::mem::take(&mut read.step) {
@@ -103,6 +116,13 @@ impl Executor {
                 self.submit(context, transaction, Completion::without_reads(verdict))
             }
             SnapshotStep::Validating(_) => self.restart_query(context, transaction),
+            SnapshotStep::Confirming(verdict) if !lacks_confirmation => {
+                self.submit(context, transaction, Completion::without_reads(verdict))
+            }
+            SnapshotStep::Confirming(_) => {
+                read.has_failed_confirmation = true;
+                self.restart_query(context, transaction)
+            }
             // One timeline can answer before it applies a commit for which another has waited. A second round gets later clock readings.
             step @ SnapshotStep::Restarting(_) if has_reserved_once => {
                 read.step = step;
@@ -127,7 +147,7 @@ impl Executor {
         transaction.invalidate_reads();
         transaction.forced_failure = None;
         let read = transaction.reads.snapshot_read.as_mut().expect("only a snapshot is validated");
-        read.snapshot = Default::default();
+        (read.snapshot, read.confirmations) = Default::default();
         read.uncontacted_timelines = read.order.remove_contacts();
         read.step = SnapshotStep::Restarting(needs);
         read.has_deferred_hot_rows = true;

@@ -13,6 +13,7 @@ use vatline_model::{RowAddress, TimelineId};
 
 use super::{
     fetch_window::{FetchShare, FetchWindow},
+    follower_check::{FollowerCheck, get_follower, remove_follower},
     stages::Stage,
 };
 use crate::{
@@ -20,7 +21,7 @@ use crate::{
     cells::{Fetched, Footprint, MAX_FETCH_COST, RowBase, SCAN_COST},
     router::{Health, Route},
     services::Services,
-    wire::{Fetch, FetchMode, Request, TaskId},
+    wire::{Body, Fetch, FetchMode, Request, TaskId},
 };
 
 /// The cost of the fetches that leave in one step, which this node's own leaders also serve in that step.
@@ -49,9 +50,22 @@ pub(super) struct PendingFetch {
     resend_at: Duration,
     send_count: u32,
     flow_state: FlowState,
+    pub follower_check: FollowerCheck,
 }
 
 impl PendingFetch {
+    fn new(fetch: Fetch, is_needed: bool) -> Self {
+        Self {
+            fetch: Arc::new(fetch),
+            is_needed,
+            route: None,
+            resend_at: Duration::ZERO,
+            send_count: 0,
+            flow_state: FlowState::Limited,
+            follower_check: FollowerCheck::default(),
+        }
+    }
+
     fn get_cost(&self) -> usize {
         REQUEST_COST + MAX_FETCH_COST.min(self.fetch.keys.len() + SCAN_COST * self.fetch.scans.len())
     }
@@ -60,7 +74,19 @@ impl PendingFetch {
         self.route = services.router.send_request(host, timeline, Request::Fetch(self.fetch.clone()), false);
         self.resend_at = host.now.monotonic + services.timeouts().get_fetch_interval(self.send_count);
         self.send_count += 1;
+        if let Some(follower) = get_follower(&self.fetch) {
+            let (origin, task, round) = (services.node, self.fetch.task, self.fetch.round);
+            services.router.send(follower.node, Body::CheckFollower { origin, task, round, timeline, follower }, false);
+        }
     }
+
+    /// Repeats a validation whose follower has refused or is late, so that the leader asks its followers itself.
+    pub fn send_without_follower(&mut self, services: &mut Services, host: &mut Host, timeline: TimelineId) {
+        if remove_follower(&mut self.fetch) {
+            self.send(services, host, timeline);
+        }
+    }
+
     /// Stores the rows of the reply.
     pub fn store_reply(
         &self,
@@ -145,14 +171,7 @@ impl Round {
         fetch: Fetch,
         is_needed: bool,
     ) {
-        let mut pending = PendingFetch {
-            fetch: Arc::new(Fetch { credit_kib: self.credit_kib, ..fetch }),
-            is_needed,
-            route: None,
-            resend_at: Duration::ZERO,
-            send_count: 0,
-            flow_state: FlowState::Limited,
-        };
+        let mut pending = PendingFetch::new(Fetch { credit_kib: self.credit_kib, ..fetch }, is_needed);
         // A leader that is suspected may only be overloaded, so it gets nothing new until it has answered.
         let is_healthy = services.router.get_health(timeline) == Health::Healthy;
         if is_healthy && self.first_step_cost >= MAX_STEP_COST {
@@ -167,10 +186,20 @@ impl Round {
         }
     }
 
+    /// Waits for a reply that needs no request. `fetch` is sent if that is late, and dropped if `timeline` is not healthy.
+    pub fn await_reply(&mut self, timeline: TimelineId, fetch: Fetch) {
+        self.pending.insert(timeline, PendingFetch::new(fetch, false));
+    }
+
     /// Returns the request that a reply answers, unless it is a duplicate or belongs to an earlier round.
     pub fn take_pending(&mut self, timeline: TimelineId, round: u32) -> Option<PendingFetch> {
         self.pending.get(&timeline).filter(|pending| pending.fetch.round == round)?;
         self.pending.remove(&timeline)
+    }
+
+    /// Puts back a fetch that needs another reply.
+    pub fn restore_pending(&mut self, timeline: TimelineId, pending: PendingFetch) {
+        self.pending.insert(timeline, pending);
     }
 
     /// Puts back a fetch whose rows have `byte_count`, which exceeds its credit.
@@ -239,7 +268,9 @@ impl Round {
                 return pending.is_needed;
             }
             let has_moved = pending.route.is_some_and(|route| services.router.has_better_route(host, timeline, route));
-            if has_moved || now >= pending.resend_at {
+            if get_follower(&pending.fetch).is_some() && !pending.follower_check.is_following {
+                pending.send_without_follower(services, host, timeline);
+            } else if has_moved || now >= pending.resend_at {
                 pending.send(services, host, timeline);
             }
             true

@@ -11,7 +11,7 @@ use std::{
 use bytes::Bytes;
 use vatline_model::{Execution, Failure, Key, Lane, Row, RowAddress, Scan, TimelineId, Timelines};
 
-use super::{Executor, Guessing, Transaction, reads::Reads};
+use super::{Executor, Guessing, Transaction, read_confirmations::ReadConfirmations, reads::Reads};
 use crate::{
     cells::{Fetched, Needs, RowSource, Workspace, limits::MAX_INLINE_READ_BYTES},
     claim::execute_turn,
@@ -20,7 +20,7 @@ use crate::{
     outcomes::Verdict,
     read_order::ReadOrder,
     router::Health,
-    snapshot::{Snapshot, Validity},
+    snapshot::{Snapshot, SnapshotRequest, Validity},
     wire::{Fetch, FetchMode},
 };
 
@@ -35,6 +35,8 @@ pub(super) enum SnapshotStep {
     Reading,
     /// Its round validates the reads that led to this verdict.
     Validating(Verdict),
+    /// Its round waits for the confirmations of the reads that led to this verdict.
+    Confirming(Verdict),
     /// It fetches these from a new snapshot next. Its round, if it has one, takes reservations.
     Restarting(Needs),
     /// A call is committing what it has executed on the snapshot. Its next execution uses none.
@@ -45,6 +47,9 @@ pub(super) enum SnapshotStep {
 pub(super) struct SnapshotRead {
     pub snapshot: Snapshot,
     pub order: ReadOrder,
+    pub confirmations: ReadConfirmations,
+    /// A deferred confirmation has failed, so it defers no more.
+    pub has_failed_confirmation: bool,
     pub step: SnapshotStep,
     /// The number of snapshots whose order could not be proven.
     pub restart_count: u32,
@@ -96,6 +101,9 @@ impl Transaction {
         // A reply through a relay has not brought the leader's clock.
         let reading = validity.last_changes.get_last_reading().max(validity.end);
         context.services.known_clocks.record_reading(validity.last_changes.process, reading);
+        if let Some(fence) = validity.pending_fence {
+            read.confirmations.require_fence(timeline, validity.horizon.0, fence);
+        }
         read.order.record_read(timeline, fetch, &validity);
         read.snapshot.record_read(timeline, validity);
         read.is_inconsistent = !read.snapshot.is_consistent();
@@ -211,7 +219,7 @@ impl Executor {
         &mut self,
         context: &mut Context,
         read: &mut SnapshotRead,
-        lane: Lane,
+        (lane, is_query): (Lane, bool),
         fetches: &mut BTreeMap<TimelineId, (Fetch, bool)>,
         create_fetch: impl Fn() -> (Fetch, bool),
     ) {
@@ -252,11 +260,14 @@ impl Executor {
                 asked_timelines.push(timeline);
             }
         }
+        // A call commits without that wait. For a job, or for one timeline, it would only add messages.
+        let defers_confirmation =
+            is_query && lane == Lane::Inline && asked_timelines.len() > 1 && !read.has_failed_confirmation;
         for (&timeline, (fetch, _)) in fetches {
             let node = context.services.router.choose_node(context.host, timeline);
             let (is_long, known_clock) = (lane == Lane::Background, read.order.get_known_clock(node));
             let request = snapshot.create_request(timeline, node, &asked_timelines, is_long, known_clock);
-            fetch.mode = FetchMode::Snapshot(Box::new(request));
+            fetch.mode = FetchMode::Snapshot(Box::new(SnapshotRequest { defers_confirmation, ..request }));
         }
     }
 

@@ -66,6 +66,10 @@ impl Leader {
                 }
                 self.serve_fetch(services, host, origin, fetch);
             }
+            FetchMode::Confirm => {
+                let fence = self.request_confirmation(services, host);
+                self.report_confirmation(services, host, origin, &fetch, fence);
+            }
             FetchMode::Validate(ref request) => self.serve_validation(services, host, origin, &fetch, request),
         }
     }
@@ -191,7 +195,7 @@ impl Leader {
                 let mut owners = conflicts.iter().map(|conflict| conflict.owner);
                 owners.find(|owner| !is_holding_thread || matches!(owner, Owner::Prepared(_)))
             }
-            FetchMode::Latest | FetchMode::Validate(_) => None,
+            FetchMode::Latest | FetchMode::Validate(_) | FetchMode::Confirm => None,
         };
         let Some(blocker) = blocker else { return self.reply_latest(services, host, origin, &fetch) };
         if let Some(acceptors) = self.find_lost_acceptors(services, host.now, blocker) {

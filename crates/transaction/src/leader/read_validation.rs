@@ -49,7 +49,7 @@ impl Leader {
         last
     }
 
-    /// The reply waits for a new confirmation of the leadership, and for no lock.
+    /// The reply waits for no lock. It waits for a new confirmation of the leadership, unless the root is asking a follower.
     pub(super) fn serve_validation(
         &mut self,
         services: &mut Services,
@@ -58,19 +58,28 @@ impl Leader {
         fetch: &Fetch,
         request: &ValidationRequest,
     ) {
-        let reply = self.create_reply(fetch, FetchResult::Validated(Box::new(self.validate_reads(services, request))));
-        let fence = compute_fence(services.clock.tick(host.now));
+        let needs_follower =
+            request.follower.is_some_and(|follower| host.timelines.has_majority_with(self.timeline, follower));
+        let validation = Validation { needs_follower, ..self.validate_reads(services, request) };
+        let reply = self.create_reply(fetch, FetchResult::Validated(Box::new(validation)));
+        // It still waits for the tentative decisions, because this leader can have been deposed since the root sent the round.
+        let fence = if needs_follower { Timestamp::default() } else { compute_fence(services.clock.tick(host.now)) };
         self.reply_after_confirmation(services, host, origin, reply, fence, None);
     }
 
     fn validate_reads(&self, services: &Services, request: &ValidationRequest) -> Validation {
-        let &ValidationRequest { timestamp, known_clock, ref reads } = request;
+        let &ValidationRequest { timestamp, known_clock, ref reads, .. } = request;
         let is_read = |change: &Change| change.affects_reads(reads);
         let (keys, ranges) = (reads.rows.iter().map(|(key, _)| key), reads.scans.iter().map(|scan| &scan.range));
         let selection =
             (timestamp >= self.history.get_floor()).then(|| self.history.select_changes(timestamp, keys, ranges));
         let Some(selection) = selection.filter(|selection| !selection.skips_read_turn(timestamp, is_read)) else {
-            return Validation { last_changes: None, is_current: false, sequencers: BTreeSet::new() };
+            return Validation {
+                last_changes: None,
+                is_current: false,
+                needs_follower: false,
+                sequencers: BTreeSet::new(),
+            };
         };
         // The writers that can have been acknowledged, each as its sequencer if it has one.
         let horizon = self.get_horizon();
@@ -84,6 +93,7 @@ impl Leader {
         Validation {
             last_changes: Some(self.find_last_changes(services, &selection, timestamp, known_clock, is_read)),
             is_current: !writers.contains(&None),
+            needs_follower: false,
             sequencers: writers.into_iter().flatten().collect(),
         }
     }

@@ -3,7 +3,7 @@
 //! # Invariants
 //! A reply leaves only when all of these hold:
 //! - A majority has confirmed this leadership after the query's first contact, with a fence at or above the end of the
-//!   reply's interval. No later leader commits within that interval.
+//!   reply's interval. No later leader commits within that interval. If the request defers that, a second reply reports it.
 //! - The changes of its rows are committed in this log. A chosen batch is not enough: the next leader could give it a later turn.
 //! - Every **tentative** decision that was applied before the read is in the committed log. That is an abort, because a deposed
 //!   leader can be told a false one, and the commit of a recovered batch, which only that entry may choose.
@@ -27,7 +27,7 @@ use crate::{
     Host,
     services::Services,
     snapshot::{SnapshotRequest, Validity},
-    wire::{Fetch, FetchMode, Reply, Request},
+    wire::{Fetch, FetchMode, FetchResult, Reply, Request},
 };
 
 /// How far a fence is above the clock. A query that returns with a timestamp within this margin needs no second
@@ -144,6 +144,8 @@ impl Leader {
         };
         let fence = compute_fence(validity.first_contact.1).max(validity.start);
         validity.end = validity.end.min(fence.max(self.snapshot_reads.confirmed_fence));
+        let is_deferred = request.defers_confirmation && !self.is_confirmed(fence);
+        validity.pending_fence = is_deferred.then_some(fence);
 
         let mut undo = Undo::new();
         for change in changes.iter_changes_after(validity.start).filter(|change| fetch.contains_key(&change.key)) {
@@ -152,8 +154,25 @@ impl Leader {
         let reply = self.create_reply(fetch, self.read_rows(services, host, fetch, &undo, Some(Box::new(validity))));
         let change_clock =
             self.history.find_uncommitted_change(self.committed_clock, |key: &Key| fetch.contains_key(key));
-        self.reply_after_confirmation(services, host, origin, reply, fence, change_clock);
+        let awaited_fence = if is_deferred { Timestamp::default() } else { fence };
+        self.reply_after_confirmation(services, host, origin, reply, awaited_fence, change_clock);
+        if is_deferred {
+            self.report_confirmation(services, host, origin, fetch, fence);
+        }
         Ok(())
+    }
+
+    /// Answers `fetch` with [`FetchResult::Confirmed`] when `fence` is.
+    pub(super) fn report_confirmation(
+        &mut self,
+        services: &mut Services,
+        host: &mut Host,
+        origin: NodeId,
+        fetch: &Fetch,
+        fence: Timestamp,
+    ) {
+        let reply = self.create_reply(fetch, FetchResult::Confirmed { epoch: self.epoch, fence });
+        self.reply_after_confirmation(services, host, origin, reply, fence, None);
     }
 
     /// Sends `reply` when `fence` is confirmed, and the tentative decisions and the writes up to `change_clock` are committed.
@@ -244,7 +263,8 @@ impl Leader {
             // No contact follows this reading, so the query needs a validation, which knows all the cells that it has read.
             last_changes.logged_at = services.clock.tick(host.now);
         }
-        Ok(Validity { first_contact, horizon, start, end, sequencers, last_changes })
+        let follower = host.timelines.choose_quorum_follower(self.timeline);
+        Ok(Validity { first_contact, horizon, start, end, sequencers, last_changes, pending_fence: None, follower })
     }
 
     /// Returns a lower bound of the commit timestamp of `grant`. The commits of a stream apply in its order.
