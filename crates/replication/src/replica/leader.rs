@@ -440,7 +440,7 @@ impl Replica {
         let is_working = |member: &GroupMember| {
             member.id == self.member.id || (self.is_available(context, member) && !awaits_snapshot(member.id))
         };
-        let is_blocked = !self.stream.is_active() && !self.membership().is_majority(is_working);
+        let is_blocked = !self.stream.is_complete() && !self.membership().is_majority(is_working);
         let Some(leader) = self.leader.as_deref_mut().filter(|leader| leader.is_serving) else { return };
         leader.blocked_tick_count = if is_blocked { leader.blocked_tick_count + 1 } else { 0 };
         if leader.blocked_tick_count < context.config.suspicion_tick_count {

@@ -9,8 +9,8 @@
 //! # Invariants
 //! - While a leader has a [`Stream`], the progress table of `raft` is out of date. [`Replica::get_progress`] reads
 //!   the current one, and [`Replica::end_stream`] precedes every other use of that table.
-//! - During a stream every member is a voter and has been sent every entry, and every entry above the commit index is
-//!   a batch of the current term.
+//! - During a stream every member is a voter, and has been sent every entry or is paused. Every entry above the commit
+//!   index is a batch of the current term.
 
 #[cfg(test)]
 mod tests;
@@ -50,6 +50,8 @@ struct StreamMember {
     id: ReplicaId,
     matched: u64,
     committed_index: u64,
+    /// It is sent nothing until it answers a probe, which ends the stream. Its progress in `raft` stays current.
+    is_paused: bool,
 }
 
 /// What a leader knows of one member. The fields are those of [`raft::Progress`].
@@ -67,6 +69,15 @@ impl Stream {
         !self.members.is_empty()
     }
 
+    /// Returns true if there is a stream, and no member is paused.
+    pub fn is_complete(&self) -> bool {
+        self.is_active() && self.members.iter().all(|member| !member.is_paused)
+    }
+
+    fn iter_unpaused(&self) -> impl Iterator<Item = &StreamMember> {
+        self.members.iter().filter(|member| !member.is_paused)
+    }
+
     /// Returns the highest index that a majority has.
     fn get_majority_index(&self) -> u64 {
         let count_holders = |index| self.members.iter().filter(|member| member.matched >= index).count();
@@ -77,13 +88,13 @@ impl Stream {
 
 impl Replica {
     pub fn get_progress(&self, id: ReplicaId) -> Option<FollowerProgress> {
-        if !self.stream.is_active() {
+        let Some(&StreamMember { matched, committed_index, .. }) =
+            self.stream.iter_unpaused().find(|member| member.id == id)
+        else {
             let &raft::Progress { state, matched, next_idx, committed_index, pending_snapshot, .. } =
                 self.raft.prs().get(id.to_raft_id())?;
             return Some(FollowerProgress { state, matched, next_idx, committed_index, pending_snapshot });
-        }
-        let &StreamMember { matched, committed_index, .. } =
-            self.stream.members.iter().find(|member| member.id == id)?;
+        };
         let next_idx = self.log().last_index() + 1;
         Some(FollowerProgress {
             state: ProgressState::Replicate,
@@ -101,16 +112,22 @@ impl Replica {
 
     fn try_begin_stream(&mut self) {
         let (tracker, next_index) = (self.raft.prs(), self.log().last_index() + 1);
+        let own_id = self.raft.id;
+        let is_paused = |raft_id, progress: &raft::Progress| {
+            raft_id != own_id && progress.state == ProgressState::Probe && progress.paused
+        };
         let is_streaming = tracker.iter().all(|(&raft_id, progress)| {
             let has_all_entries = progress.next_idx == next_index && progress.ins.count() == 0;
             let is_replicating = progress.state == ProgressState::Replicate && has_all_entries;
-            (is_replicating || raft_id == self.raft.id) && tracker.conf().voters().contains(raft_id)
+            (is_replicating || is_paused(raft_id, progress) || raft_id == self.raft.id)
+                && tracker.conf().voters().contains(raft_id)
         });
         if is_streaming && !self.membership().is_joint() {
             self.stream.members.extend(tracker.iter().map(|(&raft_id, progress)| StreamMember {
                 id: ReplicaId::from_raft_id(raft_id),
                 matched: progress.matched,
                 committed_index: progress.committed_index,
+                is_paused: is_paused(raft_id, progress),
             }));
         }
     }
@@ -118,7 +135,7 @@ impl Replica {
     /// Returns the progress of the members to `raft`, if there is a stream.
     pub(super) fn end_stream(&mut self) {
         let (last_index, commit_index) = (self.log().last_index(), self.raft.raft_log.committed);
-        for member in self.stream.members.drain(..) {
+        for member in self.stream.members.drain(..).filter(|member| !member.is_paused) {
             let progress = self.raft.mut_prs().get_mut(member.id.to_raft_id()).expect("a member has a progress");
             progress.maybe_update(member.matched);
             if member.id == self.member.id {
@@ -141,7 +158,7 @@ impl Replica {
         }
         let (term, previous) = (self.raft.term, self.get_last_position());
         let index = previous.index + 1;
-        let min_matched = self.stream.members.iter().map(|member| member.matched).min();
+        let min_matched = self.stream.iter_unpaused().map(|member| member.matched).min();
         if min_matched.is_none_or(|matched| index > matched + MAX_UNACKNOWLEDGED_ENTRY_COUNT) {
             return false;
         }
@@ -165,7 +182,8 @@ impl Replica {
             }
             self.send_with_delivery(context, id, delivery, &append);
         }
-        if let [(fastest, Delivery::Awaited { .. }), _] = choice[..]
+        if let [(fastest, Delivery::Awaited { .. }), ..] = choice[..]
+            && self.stream.members.len() == 3
             && !attachments.is_empty()
         {
             self.send_attachments(context, fastest, data, attachments);
@@ -203,7 +221,7 @@ impl Replica {
 
     /// Returns the delivery to each follower of the entry at `index`, which was just logged.
     fn choose_followers(&self, context: &mut Context, index: u64) -> Choice {
-        let ids = self.stream.members.iter().map(|member| member.id).filter(|&id| id != self.member.id);
+        let ids = self.stream.iter_unpaused().map(|member| member.id).filter(|&id| id != self.member.id);
         if self.leader.as_ref().is_none_or(|leader| index > leader.awaited_index) {
             return ids.map(|id| (id, Delivery::Deferrable)).collect();
         }
@@ -249,7 +267,8 @@ impl Replica {
         commit_index: u64,
     ) -> bool {
         let is_current = position.term == self.raft.term && position.index <= self.log().last_index();
-        let Some(member) = self.stream.members.iter_mut().find(|member| is_current && member.id == sender) else {
+        let is_sender = |member: &&mut StreamMember| is_current && member.id == sender && !member.is_paused;
+        let Some(member) = self.stream.members.iter_mut().find(is_sender) else {
             return false;
         };
         member.matched = member.matched.max(position.index);

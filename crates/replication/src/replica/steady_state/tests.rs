@@ -26,11 +26,15 @@ type Packet = (NodeId, NodeId, Vec<u8>);
 
 #[derive(Debug)]
 enum Input {
-    Propose { is_awaited: bool },
+    Propose {
+        is_awaited: bool,
+    },
     Hedge,
     Sync,
     Campaign,
     Tick,
+    /// What a leader does when it suspects the node.
+    Pause(NodeId),
     Receive(Packet),
 }
 
@@ -100,6 +104,11 @@ impl TestReplica {
                 ReplicaMessage::TimeoutNow { term: replica.raft.term.max(1) },
             ),
             Input::Tick => replica.handle_tick(context),
+            &Input::Pause(node) => {
+                let progress = replica.get_progress_mut(get_replica_id(node)).unwrap();
+                progress.become_probe();
+                progress.pause();
+            }
             Input::Receive((sender, _, encoded)) => match postcard::from_bytes(encoded).unwrap() {
                 append @ ReplicaMessage::Append { .. } if *is_reference => {
                     replica.step_message(context, get_replica_id(*sender), append)
@@ -138,14 +147,14 @@ impl TestReplica {
     }
 }
 
-/// Returns the number of proposals that took the steady-state path, and the number that did not.
-fn compare_groups(seed: u64) -> [u32; 2] {
+/// Returns the numbers of proposals that took the steady-state path with all members, with a paused one, and not at all.
+fn compare_groups(seed: u64) -> [u32; 3] {
     let mut rng = SmallRng::seed_from_u64(seed);
     let nodes: Vec<_> = (1..=[3, 3, 5, 2][seed as usize % 4]).map(NodeId).collect();
     let create_pair = |&node| [false, true].map(|is_reference| TestReplica::new(node, &nodes, is_reference));
     let mut pairs: Vec<_> = nodes.iter().map(create_pair).collect();
     let fault_probability = [0.0, 0.01, 0.1][seed as usize % 3];
-    let (mut network, mut proposal_counts) = (Vec::<Packet>::new(), [0; 2]);
+    let (mut network, mut proposal_counts) = (Vec::<Packet>::new(), [0; 3]);
     for step in 0..4_000 {
         let random_index = rng.random_range(0..nodes.len());
         let (index, input) = match rng.random_range(0..1_000) {
@@ -155,6 +164,9 @@ fn compare_groups(seed: u64) -> [u32; 2] {
                 (random_index, Input::Propose { is_awaited: rng.random() })
             }
             250..260 => (random_index, Input::Hedge),
+            260..263 if pairs[random_index][0].is_serving() => {
+                (random_index, Input::Pause(nodes[(random_index + rng.random_range(1..nodes.len())) % nodes.len()]))
+            }
             450.. if !network.is_empty() => {
                 let [is_reordered, is_duplicated, is_lost] = [(); 3].map(|()| rng.random_bool(fault_probability));
                 let packet = network.remove(if is_reordered { rng.random_range(0..network.len()) } else { 0 });
@@ -171,7 +183,8 @@ fn compare_groups(seed: u64) -> [u32; 2] {
         assert_eq!(actual, expected, "seed={seed} step={step} node={} input={input:?}", nodes[index]);
         network.extend(actual.0);
         if matches!(input, Input::Propose { .. }) {
-            proposal_counts[usize::from(!pairs[index][0].replica.stream.is_active())] += 1;
+            let stream = &pairs[index][0].replica.stream;
+            proposal_counts[usize::from(!stream.is_complete()) + usize::from(!stream.is_active())] += 1;
         }
     }
     proposal_counts
@@ -180,8 +193,8 @@ fn compare_groups(seed: u64) -> [u32; 2] {
 #[test]
 fn steady_state_path_decides_like_raft() {
     let counts: Vec<_> = (0..96).map(compare_groups).collect();
-    let [steady_count, other_count] = [0, 1].map(|path| counts.iter().map(|counts| counts[path]).sum::<u32>());
-    assert!(steady_count > 2_000 && other_count > 2_000, "steady_count={steady_count} other_count={other_count}");
+    let totals = [0, 1, 2].map(|path| counts.iter().map(|counts| counts[path]).sum::<u32>());
+    assert!(totals.iter().all(|&total| total > 2_000), "totals={totals:?}");
 }
 
 #[test]
