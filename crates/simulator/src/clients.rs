@@ -226,6 +226,12 @@ impl Clients {
         self.add_task(time, Route::Leader(root), body, Some(program))
     }
 
+    /// Keeps the client of `task` from sending it again before `time`.
+    pub fn postpone_retry(&mut self, task: TaskId, time: Duration) {
+        self.tasks[task.0].latest_request_id = None;
+        self.timers.push(time, (task, None));
+    }
+
     pub fn submit_outcome_request(&mut self, time: Duration, program: ProgramId) -> TaskId {
         let state = self.get_call(program);
         state.is_outcome_requested = true;

@@ -302,7 +302,9 @@ fn no_leader_vouches_for_a_cut_whose_restore_commits_an_aborted_call() {
     let (reverted_count, silent_count) = (std::cell::Cell::new(0), std::cell::Cell::new(0));
     for is_leader_killed in [false, true] {
         let submit = |simulation: &mut Simulation| simulation.submit_call(B, vec![append(A, 0), append(B, 0)]);
-        sweep_frames(submit, |simulation, &Interruption { program, .. }| {
+        sweep_frames(submit, |simulation, &Interruption { program, task: call, .. }| {
+            // A second attempt must not precede the request for the outcome.
+            simulation.clients.postpone_retry(call, simulation.time() + Duration::from_secs(5));
             let (root_leader, other_leader) = (simulation.find_leader(B)?, simulation.find_leader(A)?);
             // The root's last entry is lost, while its messages to `A` arrive. Its successor recovers without `A`.
             let (followers, witness) =

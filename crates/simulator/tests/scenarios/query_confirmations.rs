@@ -36,6 +36,8 @@ fn commit_without_leader(simulation: &mut Simulation, root: NodeId, timelines: &
         simulation.cluster.network.block_link(follower, leader);
     }
     [root, leader].into_iter().for_each(|node| simulation.cluster.set_paused(node, true));
+    // The election ends before the followers of `root` suspect it.
+    simulation.cluster.report_disconnect_to_peers(leader);
     for &timeline in timelines {
         let (_, call) = simulation.submit_call(timeline, vec![append(timeline, 0)]);
         expect_commit(simulation, call)?;

@@ -31,13 +31,15 @@ pub fn remove_branches_after_gaps(
     salvaged_clocks: &BTreeMap<TimelineId, Timestamp>,
 ) -> BTreeSet<TimelineId> {
     let mut unchecked_timelines = BTreeSet::new();
-    let batches = list_known_batches(commit_rows);
-    let commits = batches.iter().flat_map(|batch| &batch.commits).map(|commit| (commit.attempt, commit)).collect();
+    let batches = list_known_batches(commit_rows, |timeline| salvaged_clocks.contains_key(&timeline));
+    let commits = batches.iter().flat_map(|(batch, _)| &batch.commits).map(|commit| (commit.attempt, commit)).collect();
+    let retained_batches = batches.iter().filter_map(|(batch, is_retained)| is_retained.then_some(batch));
+    let retained_attempts = retained_batches.flat_map(|batch| &batch.commits).map(|commit| commit.attempt).collect();
     for (&timeline, &clock) in salvaged_clocks {
         let rows = &mut commit_rows[timeline.0 as usize];
         let records = decode_tagged_rows::<BranchRecord>(rows, KeySpace::Prepared, Some(BRANCH_TAG));
         let votes: Vec<_> = records.map(|record| record.vote).collect();
-        let attempts = find_attempts_after_gaps(timeline, clock, &votes, &commits);
+        let attempts = find_attempts_after_gaps(timeline, clock, &votes, &commits, &retained_attempts);
         let (removed, kept): (Vec<_>, Vec<_>) = votes.iter().partition(|vote| attempts.contains(&vote.attempt));
         let list_keys = |vote: &BranchVote| {
             let [promise_key, last_commit_key] =
@@ -58,12 +60,13 @@ pub fn remove_branches_after_gaps(
     unchecked_timelines
 }
 
-/// A branch that is not in `commits` aborts after the restore, and is not returned.
+/// A branch that is not in `commits` aborts after the restore, and is not returned. One that is not in `retained_attempts` may abort.
 fn find_attempts_after_gaps(
     timeline: TimelineId,
     clock: Timestamp,
     votes: &[BranchVote],
     commits: &BTreeMap<AttemptId, &Commit>,
+    retained_attempts: &BTreeSet<AttemptId>,
 ) -> BTreeSet<AttemptId> {
     // A slot is above the clock of each entry with one of its votes, so the vat has the votes of all slots up to this.
     let clock = votes.iter().map(|vote| vote.timestamp).fold(clock, Timestamp::max);
@@ -75,7 +78,7 @@ fn find_attempts_after_gaps(
         let branch = commit.branches.iter().find(|branch| branch.timeline == timeline);
         let Some(predecessor) = branch.and_then(|branch| branch.predecessor) else { continue };
         let is_contiguous = if prepared.contains(&predecessor) {
-            commits.contains_key(&predecessor) && !attempts.contains(&predecessor)
+            retained_attempts.contains(&predecessor) && !attempts.contains(&predecessor)
         } else {
             commits.get(&predecessor).unwrap_or(commit).slot.timestamp <= clock
         };

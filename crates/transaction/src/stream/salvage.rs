@@ -21,10 +21,7 @@ pub fn recover_lost_batches(
         if !salvaged.contains(&stream.sequencer) {
             continue;
         }
-        let stored = select_rows(&rows[stream.sequencer.0 as usize], KeySpace::Stream).iter();
-        let last_stored =
-            stored.filter_map(|(_, row)| decode_row::<StoredBatch>(row)).rfind(|stored| stored.stream.id == stream.id);
-        let batch_count = last_stored.map_or(0, |stored| stored.batch.number + 1);
+        let batch_count = count_stored_batches(rows, &stream);
         // A copy lacks the batches that every participant has applied, and pending ones must be consecutive.
         for (number, batch) in (batch_count..).zip(batches.iter().filter(|batch| batch.number >= batch_count)) {
             let batch = Arc::new(Batch { number, commits: batch.commits.clone(), forgotten: Vec::new() });
@@ -35,11 +32,26 @@ pub fn recover_lost_batches(
     added_rows
 }
 
-/// Returns the batches of all sequencers, closures and mirrors, with duplicates.
-pub(crate) fn list_known_batches(rows: &[Vec<(Key, Row)>]) -> Vec<Arc<Batch>> {
+/// Returns the number after that of the last batch of `stream` that its sequencer has.
+fn count_stored_batches(rows: &[Vec<(Key, Row)>], stream: &Stream) -> u64 {
+    let stored = select_rows(&rows[stream.sequencer.0 as usize], KeySpace::Stream).iter();
+    let mut batches = stored.filter_map(|(_, row)| decode_row::<StoredBatch>(row));
+    batches.rfind(|stored| stored.stream.id == stream.id).map_or(0, |stored| stored.batch.number + 1)
+}
+
+/// Returns the batches of all sequencers, closures and mirrors, with duplicates. Each comes with whether its sequencer will have it
+/// after [`recover_lost_batches`]. A copy can outlast a batch that the sequencer has forgotten, whose prepared branches it then aborts.
+pub(crate) fn list_known_batches(
+    rows: &[Vec<(Key, Row)>],
+    is_salvaged: impl Fn(TimelineId) -> bool,
+) -> Vec<(Arc<Batch>, bool)> {
     let vat_rows = rows.iter().skip(1).flat_map(|rows| select_rows(rows, KeySpace::Stream));
-    let stored = vat_rows.filter_map(|(_, row)| Some(decode_row::<StoredBatch>(row)?.batch));
-    stored.chain(list_chosen_batches(rows).into_iter().flat_map(|(_, batches)| batches)).collect()
+    let mut known = Vec::from_iter(vat_rows.filter_map(|(_, row)| Some((decode_row::<StoredBatch>(row)?.batch, true))));
+    for (stream, batches) in list_chosen_batches(rows) {
+        let first_lost = if is_salvaged(stream.sequencer) { count_stored_batches(rows, &stream) } else { u64::MAX };
+        known.extend(batches.into_iter().map(|batch| (batch.clone(), batch.number >= first_lost)));
+    }
+    known
 }
 
 /// Returns the closure of each stream, or else its mirror's copy. A released stream has no batches.
