@@ -53,3 +53,8 @@ three times over, which itself batches frames, so the latencies mean nothing. No
   from about 150 to 195 ms, while frames fell by 12 to 26% in all nine shapes.
 - After a failover, the follower that lags must first catch up.
 - It was not measured on a real network, where the faster of two may be worth more. `Config::follower_sample_interval` of zero asks all followers.
+
+## A follower that is down
+
+The steady-state path required every member to replicate, so each entry took the general path of `raft` exactly while a zone was down. A stream now keeps a paused member, and sends it nothing.
+Its answer to a probe ends the stream. The test that compares both paths pauses members at random.

@@ -26,10 +26,10 @@ fn ordinary_purchase_has_bounded_work() {
     assert_work_within_bounds(
         work,
         Work {
-            allocation_count: 402,
+            allocation_count: 415,
             allocated_bytes: 160_000,
             logged_bytes: 9_900,
-            sent_bytes: 8_350,
+            sent_bytes: 8_900,
             execution_percent: 102,
         },
     );
@@ -59,14 +59,14 @@ fn one_timeline_call_has_bounded_cost() {
 #[test]
 fn ordinary_purchase_has_bounded_cost() {
     let cost = measure_isolated_cost(create_purchase);
-    assert_within_bounds(cost, Cost { trip_count: 12.0, frame_count: 65.0, entry_count: 12.5 });
+    assert_within_bounds(cost, Cost { trip_count: 10.0, frame_count: 74.0, entry_count: 12.5 });
 }
 
 #[test]
 fn hot_purchase_on_9_nodes_has_bounded_cost() {
     assert_within_bounds(
         measure_hot_purchase_cost(9, 5),
-        Cost { trip_count: 15.0, frame_count: 18.0, entry_count: 3.9 },
+        Cost { trip_count: 12.0, frame_count: 20.0, entry_count: 3.6 },
     );
 }
 

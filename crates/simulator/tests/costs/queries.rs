@@ -6,11 +6,6 @@ use vatline_bench::schedule::{Request, ScheduleRunner, ScheduledRequest};
 
 use crate::marketplace::*;
 
-/// To the leaders that a query has read, to their followers, and back.
-const VALIDATION_TRIP_COUNT: f64 = 4.0;
-/// To the followers of a hot row's leader and back, for the entry that fixes the order of the turns that a query shows.
-const TURN_COMMIT_TRIP_COUNT: f64 = 2.0;
-
 fn create_query(sale: Sale) -> Request {
     Request::query(sale.right, "auditSale", [sale.buyer.into()])
 }
@@ -22,9 +17,9 @@ fn query_has_bounded_work() {
         work,
         Work {
             allocation_count: 205,
-            allocated_bytes: 47_000,
+            allocated_bytes: 50_000,
             logged_bytes: 135,
-            sent_bytes: 1_150,
+            sent_bytes: 1_330,
             execution_percent: 200,
         },
     );
@@ -33,7 +28,7 @@ fn query_has_bounded_work() {
 #[test]
 fn query_has_bounded_cost() {
     let cost = measure_isolated_cost(create_query);
-    assert_within_bounds(cost, Cost { trip_count: 10.0, frame_count: 37.0, entry_count: 0.0 });
+    assert_within_bounds(cost, Cost { trip_count: 6.0, frame_count: 34.0, entry_count: 0.0 });
 }
 
 /// Returns the median and the p99 of the queries' trips, and the p99 of the purchases' trips.
@@ -60,8 +55,7 @@ fn measure_hot_query_trips() -> [f64; 3] {
 #[test]
 fn query_of_a_hot_row_has_bounded_trips() {
     let [median, p99, purchase_p99] = measure_hot_query_trips();
-    let added_trip_count = VALIDATION_TRIP_COUNT + TURN_COMMIT_TRIP_COUNT;
-    assert!(median.round() <= 11.0 + added_trip_count && (p99 - purchase_p99).round() <= added_trip_count);
+    assert!(median.round() <= 14.0 && (p99 - purchase_p99).round() <= 4.0);
 }
 
 #[test]

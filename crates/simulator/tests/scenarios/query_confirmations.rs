@@ -38,9 +38,13 @@ fn commit_without_leader(simulation: &mut Simulation, root: NodeId, timelines: &
     [root, leader].into_iter().for_each(|node| simulation.cluster.set_paused(node, true));
     // The election ends before the followers of `root` suspect it.
     simulation.cluster.report_disconnect_to_peers(leader);
+    simulation.run_for(100 * MILLISECOND)?;
     for &timeline in timelines {
+        let replicas = &simulation.clients.placement[timeline.0 as usize];
+        let running_node = *replicas.iter().find(|&&node| node != leader).expect("a timeline has followers");
+        simulation.clients.set_leader_hint(timeline, running_node);
         let (_, call) = simulation.submit_call(timeline, vec![append(timeline, 0)]);
-        expect_commit(simulation, call)?;
+        expect_commit_within(simulation, call, 50 * MILLISECOND)?;
     }
     for node in [root, leader] {
         simulation.cluster.discard_network_inputs(node);
@@ -70,6 +74,7 @@ fn leader_that_was_deposed_after_its_read_validates_no_query() -> TestResult {
     simulation.cluster.network.block_link(root, second_leader);
     let query = simulation.submit_query(root_timeline, vec![read(first, 0), read(second, 0)]);
     simulation.run_for(10 * MILLISECOND)?;
+    simulation.clients.postpone_retry(query, simulation.cluster.time() + TIMEOUT);
     commit_without_leader(&mut simulation, root, &[first, second])?;
     assert!(simulation.clients.get_task(query).result.is_none());
     simulation.cluster.network.unblock_link(root, second_leader);
