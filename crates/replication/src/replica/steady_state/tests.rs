@@ -192,7 +192,7 @@ fn compare_groups(seed: u64) -> [u32; 3] {
 
 #[test]
 fn steady_state_path_decides_like_raft() {
-    let counts: Vec<_> = (0..144).map(compare_groups).collect();
+    let counts: Vec<_> = (0..256).map(compare_groups).collect();
     let totals = [0, 1, 2].map(|path| counts.iter().map(|counts| counts[path]).sum::<u32>());
     assert!(totals.iter().all(|&total| total > 2_000), "totals={totals:?}");
 }
