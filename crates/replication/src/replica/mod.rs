@@ -7,8 +7,8 @@
 //! - The commit index is logged with each entry, so a replica never holds two membership changes that it does not
 //!   know to be committed, also after a restart.
 
-mod catch_up;
 pub(crate) mod attachments;
+mod catch_up;
 mod confirmation;
 mod election;
 mod exclusion;
