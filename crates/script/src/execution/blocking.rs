@@ -186,7 +186,7 @@ impl Runner<'_> {
             self.context.budget().interrupt();
             return Err(self.context.throw_uncatchable());
         }
-        self.races.handle_strand_event(&frame, StrandEvent::Enter, 0);
+        self.races.handle_strand_event(&frame, StrandEvent::ResumeApplication, 0);
         let mut results = results.take();
         match state.replace(State::Running) {
             State::Resumable { is_rejected: true } => Err(self.context.throw(results.swap_remove(0))),

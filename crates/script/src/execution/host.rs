@@ -177,24 +177,6 @@ impl Host for Runner<'_> {
             .map_or(0, |frame| self.races.start_generator_step(frame, parent, generator))
     }
 
-    fn track_result(&self, source: u32, receiver: u32, uses_result: bool) {
-        if let Some(frame) = &*self.current_frame.borrow() {
-            self.races.record_dependency(frame, source, receiver, uses_result);
-        }
-    }
-
-    fn get_strand_time(&self) -> u32 {
-        self.races.get_time()
-    }
-
-    fn get_branch_time(&self, strand: u32, ancestor: u32) -> u32 {
-        self.races.get_branch_time(strand, ancestor)
-    }
-
-    fn set_call_time(&self, strand: u32, time: u32) {
-        self.races.set_call_time(strand, time);
-    }
-
     fn track_strand(&self, event: StrandEvent, strand: u32) -> u32 {
         self.current_frame.borrow().as_ref().map_or(0, |frame| self.races.handle_strand_event(frame, event, strand))
     }

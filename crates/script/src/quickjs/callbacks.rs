@@ -68,22 +68,6 @@ pub trait Host {
         0
     }
 
-    /// Reports that `receiver` has waited for `source`. Each is the id of a strand or of a relay.
-    fn track_result(&self, _source: u32, _receiver: u32, _uses_result: bool) {}
-
-    /// Returns a time between the starts of the existing strands and those of later ones, or 0 if there are no strands to track.
-    fn get_strand_time(&self) -> u32 {
-        0
-    }
-
-    /// Returns the time at which `ancestor` has started the strand that is or contains `strand`, or 0 if it has not.
-    fn get_branch_time(&self, _strand: u32, _ancestor: u32) -> u32 {
-        0
-    }
-
-    /// Reports that a package has started the new `strand` on behalf of a call that the application made at `time`.
-    fn set_call_time(&self, _strand: u32, _time: u32) {}
-
     /// Returns the strand in which the following code runs.
     fn track_strand(&self, _event: StrandEvent, _strand: u32) -> u32 {
         0

@@ -4,18 +4,15 @@ use std::ffi::c_int;
 
 use rquickjs_sys as qjs;
 
-use super::{Atom, Context, Kind, Value};
+use super::{Atom, Context, Value};
 
 const ACCESS_WRITE: c_int = 1;
 const STRAND_FORK: c_int = 0;
 const STRAND_FORK_AWAITED: c_int = 1;
 const STRAND_ENTER: c_int = 2;
 const STRAND_FORK_STEP: c_int = 4;
-const STRAND_RECEIVE: c_int = 5;
-const STRAND_WAIT: c_int = 6;
-const STRAND_GET_TIME: c_int = 7;
-const STRAND_SET_CALL_TIME: c_int = 8;
-const STRAND_GET_BRANCH_TIME: c_int = 9;
+const STRAND_RESUME_APPLICATION: c_int = 5;
+const STRAND_RESUME_PACKAGE: c_int = 6;
 
 type StrandHook = unsafe extern "C" fn(*mut qjs::JSContext, c_int, u32, qjs::JSValue) -> u32;
 type AccessHook = unsafe extern "C" fn(*mut qjs::JSContext, qjs::JSValue, qjs::JSAtom, qjs::JSValue, c_int);
@@ -32,6 +29,10 @@ unsafe extern "C" {
 pub enum StrandEvent {
     /// The strand starts or continues.
     Enter,
+    /// Like `Enter`, after an `await` of the application.
+    ResumeApplication,
+    /// Like `Enter`, after an `await` of a package or for a package's callback of a promise.
+    ResumePackage,
     End,
 }
 
@@ -83,21 +84,12 @@ unsafe extern "C" fn track_strand(
         let function = context.borrow(function);
         (context, function)
     };
-    let get_number = || if let Kind::Number(number) = function.get_kind() { number as u32 } else { 0 };
     let result = context.with_host(|host| {
         Ok(match event {
             STRAND_FORK | STRAND_FORK_AWAITED => host.start_strand(strand, &function, event == STRAND_FORK_AWAITED),
             STRAND_FORK_STEP => host.start_generator_step(strand, &function),
-            STRAND_RECEIVE | STRAND_WAIT => {
-                host.track_result(get_number(), strand, event == STRAND_RECEIVE);
-                0
-            }
-            STRAND_GET_TIME => host.get_strand_time(),
-            STRAND_SET_CALL_TIME => {
-                host.set_call_time(strand, get_number());
-                0
-            }
-            STRAND_GET_BRANCH_TIME => host.get_branch_time(strand, get_number()),
+            STRAND_RESUME_APPLICATION => host.track_strand(StrandEvent::ResumeApplication, strand),
+            STRAND_RESUME_PACKAGE => host.track_strand(StrandEvent::ResumePackage, strand),
             STRAND_ENTER => host.track_strand(StrandEvent::Enter, strand),
             _ => host.track_strand(StrandEvent::End, strand),
         })

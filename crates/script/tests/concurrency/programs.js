@@ -54,7 +54,7 @@ export default class Root extends Persistent {
     return this.total;
   }
   async commitMaximum(peer) {
-    await runReversed(peer, (amount) => { if (amount % 3 > this.total) this.total = amount % 3; });
+    await runReversed(peer, (amount) => { this.total = Math.max(this.total, amount % 3); });
     return this.total;
   }
   async commitLastLocalAssignment(peer) {
@@ -136,8 +136,11 @@ export default class Root extends Persistent {
     return runAll(async () => { await peer.getBalance(); return await addStock(-1); }, () => addStock(1));
   }
 
-  // Each `abort...` method has a race.
+  // Each `abort...` method has a race, or the accesses of one.
 
+  abortConditionalMaximum(peer) {
+    return runReversed(peer, (amount) => { if (amount % 3 > this.total) this.total = amount % 3; });
+  }
   abortCrossedSweeps(peer) {
     const sweep = async (source, target) => { const cents = this[source]; this[source] -= cents; await peer.getBalance(); this[target] += cents; };
     return Promise.all([sweep("total", "other"), sweep("other", "total")]);

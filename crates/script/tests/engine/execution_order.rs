@@ -22,7 +22,7 @@ fn program_has_the_result_and_messages_of_node_or_aborts() {
         include_str!("../concurrency/node-runtime.js")
     );
     let output = run_node(&["--input-type=module", "--eval", &script]);
-    assert_eq!(output.lines().count(), 36);
+    assert_eq!(output.lines().count(), 37);
     let mut harness = Harness::new(PROGRAMS);
     let rows = harness.store.rows.clone();
     for (method, expected) in output.lines().map(|line| line.split_once(' ').unwrap()) {
@@ -165,16 +165,18 @@ fn generators_whose_steps_a_package_interleaves_abort() {
 }
 
 #[test]
-fn generator_that_a_package_runs_sequentially_can_read_the_writes_of_its_consumer() {
+fn generator_that_reads_the_writes_of_its_consumer_needs_a_loop_instead_of_a_package() {
     let mut harness = deploy_with_packages(
         "import { Persistent } from 'vatline'; import pMap from 'p-map';
          export default class Root extends Persistent {
            budget = 3;
            private async *generateCosts() { while (this.budget > 0) yield 1; }
            spend() { return pMap(this.generateCosts(), async (cost) => this.budget -= cost, { concurrency: 1 }); }
+           async spendInLoop() { for await (const cost of this.generateCosts()) this.budget -= cost; return this.budget; }
          }",
     );
-    harness.expect_result("spend", "[2, 1, 0]");
+    harness.expect_failure("spend", ErrorCode::UnawaitedCall, "race on Root.budget");
+    harness.expect_result("spendInLoop", "0");
 }
 
 #[test]

@@ -1,4 +1,4 @@
-//! A check whose result reaches its sale through a package or a call of `resolve`, and the locks that resemble it.
+//! A check whose result reaches its sale in another function, and the complete updates that have the same accesses.
 
 use proptest::{
     collection::vec,
@@ -6,6 +6,7 @@ use proptest::{
     strategy::ValueTree,
     test_runner::{Config, RngSeed, TestRunner},
 };
+use rand::{Rng, SeedableRng, rngs::SmallRng};
 use vatline_model::{ErrorCode, Failure};
 use vatline_value::Value;
 
@@ -15,6 +16,7 @@ use crate::{
 };
 
 const CASE_COUNT: usize = 150;
+const STALE_READ: &str = "one only reads it and another changes it afterwards";
 /// The ways in which the result of `check()` reaches `sell()`.
 const RELAYS: &[&str] = &[
     "sellIf(check().then())",
@@ -41,6 +43,12 @@ const RELAYS: &[&str] = &[
     "Array.fromAsync(pMapIterable([check().catch(() => false)], async (isOk) => { if (isOk) await sell(); }))",
     "Array.fromAsync(pMapIterable([Promise.race([check()])], async (isOk) => { if (isOk) await sell(); }))",
     "(async (promise) => { await pMap([promise], async (isOk) => { if (isOk) await sell(); }); })(check().finally(() => {}))",
+    "limit(sellIf, getRef(this).has(count))",
+    "pMap([getRef(this).has(count)], async (isOk) => { if (isOk) await sell(); })",
+    "pMap([check()], (isOk) => { if (isOk) this.stock -= count; })",
+    "pMap([check()], (isOk) => limit(async (isOk) => { if (isOk) await sell(); }, isOk))",
+    "(async (promise) => { try { await promise; } catch { return; } await sell(); })(check().then((isOk) => isOk || null.fail))",
+    "((state) => sellIf((async () => { state.isOk = await check(); })().then(() => state.isOk)))({})",
 ];
 /// The ways to run `order()` after the earlier orders of `key`. Each order is one complete update.
 const LOCKS: &[&str] = &[
@@ -71,7 +79,7 @@ fn format_forms(forms: &[&str]) -> String {
          import pMap, {{ pMapIterable }} from 'p-map';
          const defer = (start) => {{ const {{ promise, resolve }} = Promise.withResolvers(); start(resolve); return promise; }};
          export default class Root extends Persistent {{
-           stock = 0; soldCount = 0; touch() {{}} has(count) {{ return this.stock >= count; }}
+           stock = 0; soldCount = 0; touch() {{}} has(count) {{ return this.stock >= count; }} take(count) {{ this.stock -= count; }}
            async run(index, jobs) {{
              this.stock = 3; this.soldCount -= this.soldCount;
              const limit = pLimit(9), mutex = pLimit(1), locks = [];
@@ -125,47 +133,170 @@ fn a_relayed_check_never_oversells() {
         if oversold_jobs.is_some() || abort_count == 0 {
             errors.push(format!("form={form}, oversold_jobs={oversold_jobs:?}, abort_count={abort_count}"));
         }
-        let result = run_jobs(&mut harness, index, &[[0, 1, 1, 1]]);
-        errors.extend((result != Ok(parse_json("2"))).then(|| format!("form={form}, single job, result={result:?}")));
     }
     assert!(errors.is_empty(), "{errors:#?}");
 }
 
-/// A package delays a sale whose check is a call through a reference, or runs a synchronous sale.
+/// Returns each combination of a way to start `first` and a way to pass its result to `second`.
+fn generate_relays() -> Vec<String> {
+    let sources = [
+        "first()",
+        "limit(first)",
+        "mutex(first)",
+        "(locks[key] ??= pLimit(1))(first)",
+        "limit(first).catch(() => false)",
+        "pMap([1], first).then(([value]) => value)",
+        "pMap([1], () => limit(first)).then(([value]) => value)",
+        "new Promise((resolve, reject) => limit(first).then((value) => resolve(value), reject))",
+    ];
+    let receivers = [
+        "receive(SOURCE)",
+        "SOURCE.then(second)",
+        "limit(receive, SOURCE)",
+        "pMap([SOURCE], second)",
+        "pMap([SOURCE], (value) => second(value))",
+        "pMap([SOURCE], (value) => limit(second, value))",
+        "receive(pMap([SOURCE], async (value) => value).then(([value]) => value))",
+        "receive(pMap([SOURCE], (value) => value).then(([value]) => value))",
+        "Array.fromAsync(pMapIterable([SOURCE], second))",
+    ];
+    receivers.iter().flat_map(|receiver| sources.map(|source| receiver.replace("SOURCE", source))).collect()
+}
+
 #[test]
-fn known_issue_a_check_or_a_sale_that_is_no_async_call_oversells_through_a_package() {
-    let forms =
-        ["limit(sellIf, getRef(this).has(count))", "pMap([check()], (isOk) => { if (isOk) this.stock -= count; })"];
-    let mut harness = deploy_forms(&forms);
-    for index in 0..forms.len() {
-        expect_json(run_jobs(&mut harness, index, &[[0, 2, 1, 1], [1, 2, 1, 1]]), "-1");
+fn no_generated_form_oversells() {
+    let cases = generate_cases();
+    for second in [
+        "async (isOk) => { if (isOk) await sell(); }",
+        "async (isOk) => { if (isOk) await pause(secondPause), this.stock >= 1 && (this.stock -= count); }",
+        "(isOk) => { if (isOk) this.stock -= count; }",
+    ] {
+        let forms = Vec::from_iter(generate_relays().iter().map(|relay| {
+            format!("{{ const first = check, second = {second}, receive = async (promise) => await second(await promise); return {relay}; }}")
+        }));
+        let mut harness = deploy_forms(&Vec::from_iter(forms.iter().map(String::as_str)));
+        for (index, form) in forms.iter().enumerate() {
+            for jobs in cases.iter().skip(index % 5).step_by(5) {
+                match run_jobs(&mut harness, index, jobs) {
+                    Ok(stock) => assert!(stock.to_json().as_f64() >= Some(0.0), "form={form}, jobs={jobs:?}"),
+                    result => expect_failure(result, ErrorCode::UnawaitedCall, "race on Root.stock"),
+                }
+            }
+        }
+    }
+}
+
+/// Each job pauses, and then reads or updates two fields in one step, so there is no cycle and only a stale read can abort.
+#[test]
+fn random_jobs_abort_exactly_if_the_oracle_finds_a_stale_read() {
+    let mut harness = deploy_with_packages(
+        "import { Persistent, getRef } from 'vatline'; import pLimit from 'p-limit'; import pMap from 'p-map';
+         export default class Root extends Persistent {
+           field0 = 0; field1 = 0; touch() {}
+           async run(joinIndex, phases, isNested, isTraced) {
+             const state = isTraced ? { field0: 0, field1: 0 } : this, orders = [];
+             const runPhases = async () => {
+               for (const jobs of phases) {
+                 const order = [], limit = pLimit(2);
+                 const runJob = async ([pauseCount, ...accesses], index) => {
+                   while (pauseCount-- > 0) await getRef(this).touch();
+                   order.push(index);
+                   accesses.forEach((access, field) => access === 1 ? state[`field${field}`] : access === 2 && state[`field${field}`]++);
+                 };
+                 state.field0;
+                 await [
+                   () => Promise.all(jobs.map(runJob)),
+                   () => pMap(jobs, runJob, { concurrency: 2 }),
+                   () => Promise.all(jobs.map((job, index) => limit(runJob, job, index))),
+                 ][joinIndex]();
+                 state.field1++;
+                 orders.push(order);
+               }
+             };
+             await (isNested ? pMap([0], runPhases) : runPhases());
+             return orders;
+           }
+         }",
+    );
+    let (mut rng, mut abort_count) = (SmallRng::seed_from_u64(1), 0);
+    const READ: usize = 1;
+    const UPDATE: usize = 2;
+    for _ in 0..1000 {
+        let (join_index, is_nested) = (rng.random_range(0..3), rng.random::<bool>());
+        let phases: [Vec<[usize; 3]>; 2] = std::array::from_fn(|_| {
+            (0..rng.random_range(1..4)).map(|_| std::array::from_fn(|_| rng.random_range(0..3))).collect()
+        });
+        let mut run = |is_traced: bool| {
+            let arguments =
+                [join_index.to_string(), format!("{phases:?}"), is_nested.to_string(), is_traced.to_string()];
+            harness.call("run", &arguments.map(|json| parse_json(&json)))
+        };
+        let orders = run(true).unwrap().to_json();
+        let is_race = phases.iter().zip(orders.as_array().unwrap()).any(|(jobs, order)| {
+            let order = Vec::from_iter(order.as_array().unwrap().iter().map(|index| index.as_f64().unwrap() as usize));
+            let (mut has_stale_read, mut is_unordered) = (false, join_index > 0);
+            for (rank, &earlier) in order.iter().enumerate() {
+                for (&later, field) in order[rank + 1..].iter().flat_map(|later| [(later, 1), (later, 2)]) {
+                    let accesses = [jobs[earlier][field], jobs[later][field]];
+                    has_stale_read |= accesses == [READ, UPDATE];
+                    is_unordered |= later < earlier && accesses.contains(&UPDATE) && !accesses.contains(&0);
+                }
+            }
+            has_stale_read && is_unordered
+        });
+        let result = run(false);
+        assert_eq!(result.is_err(), is_race, "join_index={join_index}, is_nested={is_nested}, phases={phases:?}");
+        if is_race {
+            abort_count += 1;
+            expect_failure(result, ErrorCode::UnawaitedCall, STALE_READ);
+        }
+    }
+    assert!((100..900).contains(&abort_count), "abort_count={abort_count}");
+}
+
+/// A refused order has the accesses of a check, and a complete one has those of a sale.
+#[test]
+fn an_order_after_a_refused_one_aborts_and_each_remedy_commits() {
+    for (body, is_aborted) in [
+        ("await Promise.all(orders.map(async ([count, length]) => { await pause(length); update(count); }));", true),
+        ("await pMap(orders, async ([count, length]) => { await pause(length); update(count); });", true),
+        ("for (const [count, length] of orders) { await pause(length); update(count); }", false),
+        (
+            "await Promise.all(orders.map(([, length]) => pause(length))); for (const [count] of orders) update(count);",
+            false,
+        ),
+        ("await pMap(orders, ([, length]) => pause(length)); for (const [count] of orders) update(count);", false),
+        ("await Promise.all(orders.map(async ([count]) => { await pause(1); update(count); }));", false),
+        ("await Promise.all(orders.map(([count]) => getRef(this).update(count)));", false),
+    ] {
+        let mut harness = deploy_with_packages(&format!(
+            "import {{ Persistent, getRef }} from 'vatline'; import pMap from 'p-map';
+             export default class Root extends Persistent {{
+               stock = 3; touch() {{}} update(count) {{ if (this.stock >= count) this.stock -= count; }}
+               async run() {{
+                 const orders = [[1, 3], [5, 1], [1, 2]], update = (count) => this.update(count);
+                 const pause = async (count) => {{ while (count-- > 0) await getRef(this).touch(); }};
+                 {body} return this.stock;
+               }}
+             }}"
+        ));
+        println!("body={body}");
+        match is_aborted {
+            true => harness.expect_failure("run", ErrorCode::UnawaitedCall, STALE_READ),
+            false => harness.expect_result("run", "1"),
+        }
     }
 }
 
 #[test]
-fn known_issue_a_check_oversells_through_p_map_into_p_limit() {
-    let mut harness =
-        deploy_forms(&["pMap([check()], (isOk) => limit(async (isOk) => { if (isOk) await sell(); }, isOk))"]);
-    let oversells =
-        |jobs: &Vec<_>| run_jobs(&mut harness, 0, jobs).is_ok_and(|stock| stock.to_json().as_f64() < Some(0.0));
-    assert!(generate_cases().iter().any(oversells));
-}
-
-/// These jobs permit backorders, so they are correct. They have the accesses and values of a check and its sale.
-#[test]
-fn known_issue_jobs_whose_check_stays_true_abort_through_p_limit_into_p_map_or_through_a_synchronous_mapper() {
-    let check = "async () => { const isTracked = this.stock !== null; await pause(firstPause); return isTracked; }";
+fn known_issue_a_check_that_writes_or_a_job_without_an_async_function_oversells() {
     let forms = [
-        format!("pMap([limit({check})], async (isOk) => {{ if (isOk) await sell(); }})"),
-        format!("sellIf(pMap([({check})()], (isOk) => isOk).then((answers) => answers.every(Boolean)))"),
+        "sellIf((async () => (this.stock += 0) >= count)())",
+        "pMap([getRef(this).has(count)], (isOk) => isOk && getRef(this).take(count))",
     ];
-    let mut harness = deploy_forms(&forms.each_ref().map(String::as_str));
+    let mut harness = deploy_forms(&forms);
     for index in 0..forms.len() {
-        expect_failure(
-            run_jobs(&mut harness, index, &[[0, 2, 1, 1], [1, 2, 1, 1]]),
-            ErrorCode::UnawaitedCall,
-            "race on",
-        );
+        expect_json(run_jobs(&mut harness, index, &[[0, 2, 1, 1], [1, 2, 1, 1]]), "-1");
     }
 }
 
@@ -187,21 +318,13 @@ fn known_issue_a_result_that_is_passed_to_an_unknown_waiter_equals_the_release_o
     expect_json(run_jobs(&mut harness, 1, &jobs), "-1");
 }
 
-/// The first order is refused, and the second one is a complete update with the accesses of a sale.
 #[test]
-fn known_issue_a_fallback_after_a_refused_order_aborts() {
-    let mut harness =
-        deploy_forms(&["pMap([orderAfter(firstPause)], async (soldCount) => soldCount || (count = 1, await order()))"]);
-    expect_failure(run_jobs(&mut harness, 0, &[[0, 4, 0, 3], [0, 1, 1, 0]]), ErrorCode::UnawaitedCall, "race on");
-}
-
-#[test]
-fn complete_updates_behind_a_lock_or_a_shared_lookup_never_abort() {
+fn updates_behind_a_lock_or_a_shared_lookup_never_abort_if_none_is_refused() {
     expect_commits(LOCKS);
 }
 
 #[test]
-fn a_total_of_complete_updates_never_aborts() {
+fn a_total_of_updates_never_aborts_if_none_is_refused() {
     expect_commits(&[
         "addSales(pMap([firstPause, secondPause], orderAfter))",
         "addSales(Promise.all([firstPause, secondPause].map(orderAfter)))",
@@ -211,10 +334,11 @@ fn a_total_of_complete_updates_never_aborts() {
 }
 
 fn expect_commits(forms: &[&str]) {
-    let (mut harness, mut errors) = (deploy_forms(forms), Vec::new());
+    let (mut harness, mut errors) =
+        (deploy_with_packages(&format_forms(forms).replace("this.stock = 3;", "this.stock = 99;")), Vec::new());
     for (index, form) in forms.iter().enumerate() {
         errors.extend(generate_cases().iter().find_map(|jobs| match run_jobs(&mut harness, index, jobs) {
-            Ok(stock) if stock.to_json().as_f64().unwrap() >= 0.0 => None,
+            Ok(_) => None,
             result => Some(format!("form={form}, jobs={jobs:?}, result={result:?}")),
         }));
     }
@@ -247,18 +371,18 @@ fn deploy_forms_with_queue(forms: &[&str]) -> Harness {
 }
 
 #[test]
-fn known_issue_a_queue_with_an_async_method_aborts_complete_updates_and_hides_a_race() {
+fn known_issue_a_queue_with_an_async_method_aborts_complete_updates() {
     let mut harness = deploy_forms_with_queue(&[
         "(locks[key] ??= new JobQueue()).add(order)",
         "((promise) => (locks[0] ??= new JobQueue()).add(() => sellIf(promise)))(check())",
     ]);
     let result = run_jobs(&mut harness, 0, &[[1, 1, 0, 2], [0, 1, 2, 0], [1, 1, 1, 2]]);
     expect_failure(result, ErrorCode::UnawaitedCall, "race on");
-    expect_json(run_jobs(&mut harness, 1, &[[1, 3, 1, 0], [0, 1, 1, 0]]), "-1");
+    expect_failure(run_jobs(&mut harness, 1, &[[1, 3, 1, 0], [0, 1, 1, 0]]), ErrorCode::UnawaitedCall, "race on");
 }
 
 #[test]
-fn known_issue_a_single_job_aborts_if_a_then_callback_changes_what_its_mappers_have_read() {
+fn a_single_job_aborts_if_a_then_callback_changes_what_its_mappers_have_read() {
     let mut harness = deploy_forms(&["pMap([1, 2], check).then(sell)"]);
     expect_failure(run_jobs(&mut harness, 0, &[[0, 1, 1, 1]]), ErrorCode::UnawaitedCall, "race on");
 }

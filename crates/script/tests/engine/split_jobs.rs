@@ -116,7 +116,7 @@ fn functions_that_wait_for_each_other_without_a_race_commit() {
             "const waiters = []; let freeCount = 2;
              await Promise.all([3, 1, 1, 2, 1, 1].map(async (n, index) => {
                if (freeCount-- <= 0) await new Promise((resolve) => waiters.push(resolve));
-               await this.pause(n); if (index < 2) this.total; else this.total++;
+               await this.pause(n); this.total += index < 2 ? 0 : 1;
                waiters.shift()?.();
              }));
              return this.total;",
@@ -129,7 +129,7 @@ fn functions_that_wait_for_each_other_without_a_race_commit() {
 }
 
 #[test]
-fn queues_commit_after_a_job_that_changes_nothing() {
+fn queues_abort_after_a_job_that_only_reads() {
     for wait in [
         "await previous",
         "if (previous) await previous",
@@ -148,7 +148,10 @@ fn queues_commit_after_a_job_that_changes_nothing() {
                  await Promise.all([[0, 500], [0, 5], [1, 3]].map(([key, n]) => tails[key] = order(tails[key], n)));
                  return this.total;"
             );
-            expect_json(run_body(&body), "92");
+            expect_failure(run_body(&body), ErrorCode::UnawaitedCall, "one only reads it");
+            let writing_body =
+                body.replace("if (n <= this.total) this.total -= n", "this.total -= n <= this.total ? n : 0");
+            expect_json(run_body(&writing_body), "92");
         }
     }
     let rejecting_body = "this.total = 100; const tails = [];
@@ -158,11 +161,11 @@ fn queues_commit_after_a_job_that_changes_nothing() {
         };
         await Promise.allSettled([[0, 500], [0, 5], [1, 3]].map(([key, n]) => tails[key] = order(tails[key], n)));
         return this.total;";
-    expect_json(run_body(rejecting_body), "92");
+    expect_failure(run_body(rejecting_body), ErrorCode::UnawaitedCall, "one only reads it");
 }
 
 #[test]
-fn summaries_of_concurrent_jobs_commit() {
+fn summaries_commit_unless_a_concurrent_function_reads_the_initial_value() {
     for summary in [
         "Promise.all(startBids()).then(() => this.total)",
         "Promise.all(startBids()).then((results) => this.total)",
@@ -184,14 +187,18 @@ fn summaries_of_concurrent_jobs_commit() {
         "(before = getTotal(), ((limit) => Promise.all([limit(async () => await Promise.all(startBids())),
            limit(async () => { const old = await before; return this.total -= old; })]))(pLimit(1))).then(([, total]) => total)",
         "(before = getTotal(), await Promise.all(startBids()), before.then((old) => this.total -= old))",
+        "(before = this.total, Promise.all(startBids()).then(() => this.total -= before))",
     ] {
         let body = format!(
             "let before; const getTotal = async () => this.total;
-             const bid = async (n, count) => {{ await this.pause(count); if (n > this.total) this.total = n; }};
+             const bid = async (n, count) => {{ await this.pause(count); this.total = Math.max(this.total, n); }};
              const startBids = () => [bid(90, 3), bid(50, 1), bid(30, 2)];
              return await {summary};"
         );
-        expect_json(run_body(&body), "90");
+        match summary.contains("getTotal") {
+            true => expect_failure(run_body(&body), ErrorCode::UnawaitedCall, "race on Root.total"),
+            false => expect_json(run_body(&body), "90"),
+        }
     }
 }
 
@@ -280,12 +287,12 @@ fn additions_that_violate_a_bound_in_every_order_of_jobs_abort() {
 }
 
 #[test]
-fn known_issue_a_check_that_only_throws_oversells() {
+fn a_check_that_only_throws_aborts() {
     let format_body = |other_job: &str| {
         format!(
             "const job = () => this.requireStock().then(() => this.sell()); await Promise.all([{other_job}, job()]); return this.stock;"
         )
     };
     expect_failure(run_body(&format_body("job()")), ErrorCode::UnawaitedCall, "race on Root.stock");
-    expect_json(run_body(&format_body("this.sellAtOnce()")), "-1");
+    expect_failure(run_body(&format_body("this.sellAtOnce()")), ErrorCode::UnawaitedCall, "race on Root.stock");
 }

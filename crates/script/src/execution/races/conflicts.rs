@@ -8,8 +8,10 @@
 //! A package can run an async generator as a job. So the steps that packages request of one generator also count as one
 //! unit against those of other generators. They do not against other code: a generator always alternates with its consumer.
 //!
-//! The strands of a [job](super::jobs) also count as one unit against their siblings, unless all conflicts between the
-//! branches of their parent agree with call order, also if a strand that a package delays counts from the call of that package.
+//! A job can consist of several branches, such as `sellIf(check())`, which no cycle between branches shows. So within a
+//! [phase](super::phases), a **stale read** is a race too: one branch only reads a location that another changes later. The
+//! parent's own code and the calls that it awaits count as one branch. The exception is a phase whose conflicts all agree with
+//! call order, unless its strand uses a package, which can delay a call.
 //!
 //! Conflicts are never enumerated in pairs, so the graph is linear in the number of accesses.
 
@@ -19,8 +21,8 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use smallvec::SmallVec;
 
 use super::{
-    jobs::{BranchFacts, Dependency, find_jobs, record_invalidation},
     order::{Position, Strands},
+    phases::{Phase, Phases},
 };
 
 /// Estimates of what the search allocates for each edge, and for each access of the location that it is adding.
@@ -45,21 +47,20 @@ impl Access {
     }
 }
 
-/// The accesses of one location, in the order of execution.
+/// The accesses of one location in the order of execution, each with the phase that its strand was in.
 #[derive(Default)]
-pub struct History(SmallVec<[(Position, Access); 1]>);
+pub struct History(SmallVec<[(Position, Access, Phase); 1]>);
 
 impl History {
     /// Returns the number of bytes that it has allocated.
-    pub fn add_access(&mut self, position: Position, access: Access) -> usize {
+    pub fn add_access(&mut self, position: Position, access: Access, phase: Phase) -> usize {
         let old_capacity = self.0.capacity();
-        match self.0.last_mut().filter(|(last_position, _)| *last_position == position) {
-            Some((_, last_access)) if *last_access == access => {}
+        match self.0.last_mut().filter(|(last_position, ..)| *last_position == position) {
             // Two different kinds together conflict with every kind.
-            Some((_, last_access)) => *last_access = Access::Write,
-            None => self.0.push((position, access)),
+            Some(last) => *last = (position, if last.1 == access { access } else { Access::Write }, phase),
+            None => self.0.push((position, access, phase)),
         }
-        (self.0.capacity() - old_capacity) * size_of::<(Position, Access)>()
+        (self.0.capacity() - old_capacity) * size_of::<(Position, Access, Phase)>()
     }
 
     /// Returns false without a conflict, and for the accesses of one strand in call order, which add no constraint.
@@ -70,35 +71,26 @@ impl History {
     }
 }
 
-/// Returns the indexes in `histories` of the locations of one race, in ascending order.
-///
+/// Locations are indexes of histories.
+pub enum Race {
+    /// The locations are in ascending order.
+    Cycle(Vec<usize>),
+    StaleRead(usize),
+}
+
 /// `is_within_limits` gets the number of bytes that the search needs at present. Once it returns false, the result is `None`.
 pub fn find_race(
     strands: &Strands,
+    phases: &Phases,
     histories: &[History],
-    dependencies: &[Dependency],
     is_within_limits: &dyn Fn(usize) -> bool,
-) -> Option<Vec<usize>> {
-    let iter_histories = || histories.iter().enumerate().filter(|(_, history)| history.can_race());
-    let (mut graph, mut facts) = (Graph::new(is_within_limits), BranchFacts::default());
-    // The strands between whose branches a conflict is against call order.
-    let mut reordering_strands = FxHashSet::default();
-    for (location, history) in iter_histories() {
+) -> Option<Race> {
+    let (mut graph, mut stale_reads) = (Graph::new(is_within_limits), StaleReads::default());
+    for (location, history) in histories.iter().enumerate().filter(|(_, history)| history.can_race()) {
         graph.reserve_memory(history.0.len())?;
-        let groups = group_branches(strands, history);
-        if !dependencies.is_empty() {
-            add_facts(&mut facts, history, &groups);
-        }
-        for branches in groups {
+        for branches in group_branches(strands, history) {
             if !follows_call_order(&branches, |branch| branch.is_ordered) {
-                return Some(vec![location]);
-            }
-            if !dependencies.is_empty() {
-                let mut by_call = branches.clone();
-                by_call.sort_by_cached_key(|branch| strands.get_call_rank(branch.start.time));
-                if ![&branches, &by_call].iter().all(|branches| follows_call_order(branches, |_| true)) {
-                    reordering_strands.insert(branches[0].start.strand);
-                }
+                return Some(Race::Cycle(vec![location]));
             }
             // The links in call order imply the edges between ordered branches.
             if !branches.iter().all(|branch| branch.is_ordered) {
@@ -110,85 +102,57 @@ pub fn find_race(
             graph.add_conflicts(&branches, location, |start| {
                 Some(Vertex::Generator { parent_strand: start.strand, identity: strands.find_generator(start)? })
             });
+            stale_reads.add_branches(strands, phases, (location, history), &branches);
         }
     }
     graph.link_ordered_branches();
-    graph.find_cycle().or_else(|| {
-        (!reordering_strands.is_empty() && is_within_limits(0)).then_some(())?;
-        let mut graph = Graph::new(is_within_limits);
-        let jobs = find_jobs(strands, dependencies, &facts, |sources| {
-            find_exposed_branches(strands, sources, |visit_group| {
-                iter_histories().try_for_each(|(_, history)| {
-                    graph.reserve_memory(history.0.len())?;
-                    group_branches(strands, history).iter().for_each(|branches| visit_group(branches));
-                    Some(())
-                })
-            })
-        })?;
-        for (location, history) in iter_histories() {
-            graph.reserve_memory(history.0.len())?;
-            for branches in group_branches(strands, history) {
-                graph.add_conflicts(&branches, location, |start| {
-                    let start_time = *jobs.get(&start.time).unwrap_or(&start.time);
-                    (reordering_strands.contains(&start.strand) && strands.is_start(start))
-                        .then_some(Vertex::Branch { start_time })
-                });
-            }
-        }
-        graph.find_cycle()
-    })
+    graph.find_cycle().map(Race::Cycle).or_else(|| stale_reads.find_location().map(Race::StaleRead))
 }
 
-/// `groups` is the result of [`group_branches`] for `history`.
-fn add_facts(facts: &mut BranchFacts, history: &History, groups: &[Vec<Branch>]) {
-    let indexed_accesses = history.0.iter().zip(0u32..);
-    let changes = Vec::from_iter(indexed_accesses.filter(|((_, access), _)| *access != Access::Read));
-    let mut first_invalidation = changes.len();
-    for branches in groups {
-        let mut all = Summary::default();
-        branches.iter().for_each(|branch| all.merge(branch.summary));
-        for Branch { start, summary, .. } in branches {
-            let has_later_conflict = summary.has_edge_to(all);
-            if summary.has_change() {
-                facts.changing_branches.extend((has_later_conflict || all.has_edge_to(*summary)).then_some(start.time));
-            } else if has_later_conflict && let Some([first_read, _]) = summary.0[Access::Read as usize] {
-                let rank = changes.partition_point(|&(_, index)| index < first_read);
-                let ((position, _), _) = changes[rank];
-                record_invalidation(&mut facts.invalidations, start.time, *position);
-                first_invalidation = first_invalidation.min(rank);
+#[derive(Default)]
+struct StaleReads {
+    /// The first location with a stale read in each phase.
+    locations: FxHashMap<Phase, usize>,
+    /// The phases that have a conflict against call order, or whose strand uses a package.
+    unordered_phases: FxHashSet<Phase>,
+}
+
+impl StaleReads {
+    /// `branches` is one result of [`group_branches`] for `history`.
+    fn add_branches(
+        &mut self,
+        strands: &Strands,
+        phases: &Phases,
+        (location, history): (usize, &History),
+        branches: &[Branch],
+    ) {
+        let mut members = Vec::from_iter(branches.iter().filter_map(|branch| {
+            let (phase, is_parent_code) = match strands.find_id(branch.start) {
+                Some(strand) => phases.get_parent_phase(strand),
+                None => (history.0[branch.summary.iter().map(|(_, [_, last])| last).max()? as usize].2, true),
+            };
+            (phase != Phase::NONE).then_some((phase, is_parent_code, branch))
+        }));
+        members.sort_by_key(|&(phase, ..)| phase);
+        for members in members.chunk_by(|first, second| first.0 == second.0) {
+            let (phase, _, Branch { start, .. }) = members[0];
+            if phases.uses_package(start.strand) || !follows_call_order(members.iter().map(|member| member.2), |_| true)
+            {
+                self.unordered_phases.insert(phase);
+            }
+            let (mut all, mut parent) = (Summary::default(), Summary::default());
+            members.iter().for_each(|(.., branch)| all.merge(branch.summary));
+            members.iter().filter(|member| member.1).for_each(|(.., branch)| parent.merge(branch.summary));
+            let children = members.iter().filter(|member| !member.1).map(|(.., branch)| branch.summary);
+            if children.chain([parent]).any(|summary| !summary.has_change() && summary.has_edge_to(all)) {
+                self.locations.entry(phase).or_insert(location);
             }
         }
     }
-    if let Some(&(_, last_change)) = changes.last().filter(|_| first_invalidation < changes.len()) {
-        let reads = history.0[..last_change as usize].iter().filter(|(_, access)| *access == Access::Read);
-        facts.reading_strands.extend(reads.map(|(position, _)| position.strand));
-    }
-    facts.invalidating_strands.extend(changes[first_invalidation..].iter().map(|((position, _), _)| position.strand));
-}
 
-/// Returns the branches that invalidate one of `sources`, or change a location after a conflicting access by such a sibling.
-///
-/// `visit_groups` visits the result of [`group_branches`] for each location, and returns `None` beyond a limit.
-fn find_exposed_branches(
-    strands: &Strands,
-    sources: &FxHashSet<u32>,
-    visit_groups: impl Fn(&mut dyn FnMut(&[Branch])) -> Option<()>,
-) -> Option<FxHashSet<u32>> {
-    let find_later_changes = |is_earlier: &dyn Fn(&Branch) -> bool| {
-        let mut start_times = FxHashSet::default();
-        visit_groups(&mut |branches| {
-            let mut earlier = Summary::default();
-            branches.iter().filter(|branch| is_earlier(branch)).for_each(|branch| earlier.merge(branch.summary));
-            let later =
-                branches.iter().filter(|branch| branch.summary.has_change() && earlier.has_edge_to(branch.summary));
-            start_times.extend(later.filter(|branch| strands.is_start(branch.start)).map(|branch| branch.start.time));
-        })?;
-        Some(start_times)
-    };
-    let mut invalidating =
-        find_later_changes(&|branch| sources.contains(&branch.start.time) && !branch.summary.has_change())?;
-    invalidating.extend(find_later_changes(&|branch| invalidating.contains(&branch.start.time))?);
-    Some(invalidating)
+    fn find_location(&self) -> Option<usize> {
+        self.unordered_phases.iter().filter_map(|phase| self.locations.get(phase).copied()).min()
+    }
 }
 
 /// For each kind of access, the indexes of the first and the last within a subset of a [`History`].
@@ -222,7 +186,6 @@ impl Summary {
 }
 
 /// The accesses of one location by one branch.
-#[derive(Clone)]
 struct Branch {
     start: Position,
     is_ordered: bool,
@@ -231,7 +194,7 @@ struct Branch {
 
 /// For each strand of which several branches are in `history`, returns those branches in call order.
 fn group_branches(strands: &Strands, history: &History) -> Vec<Vec<Branch>> {
-    let mut accesses: Vec<_> = history.0.iter().copied().zip(0..).collect();
+    let mut accesses: Vec<_> = history.0.iter().map(|&(position, access, _)| (position, access)).zip(0..).collect();
     accesses.sort_by(|((first, _), _), ((second, _), _)| strands.compare(*first, *second));
     let create_branch = |start, summary| Branch { start, is_ordered: !strands.is_concurrent_call(start), summary };
     let mut groups = Vec::new();
@@ -263,9 +226,12 @@ fn group_branches(strands: &Strands, history: &History) -> Vec<Vec<Branch>> {
 }
 
 /// Returns whether each edge from or to a branch that `is_ordered` agrees with the order of `branches`.
-fn follows_call_order(branches: &[Branch], is_ordered: impl Fn(&Branch) -> bool) -> bool {
+fn follows_call_order<'a>(
+    branches: impl IntoIterator<Item = &'a Branch>,
+    is_ordered: impl Fn(&Branch) -> bool,
+) -> bool {
     let (mut earlier, mut earlier_ordered) = (Summary::default(), Summary::default());
-    branches.iter().all(|branch| {
+    branches.into_iter().all(|branch| {
         let has_backward_edge = branch.summary.has_edge_to(if is_ordered(branch) { earlier } else { earlier_ordered });
         earlier.merge(branch.summary);
         if is_ordered(branch) {
@@ -442,10 +408,14 @@ mod tests {
         let (case_count, mut race_count) = (20_000, 0);
         for case in 0..case_count {
             let (mut strands, mut strand_count, mut positions) = (Strands::default(), 1, vec![Position::default()]);
+            let mut phases = Phases::default();
             for time in (1..16).step_by(2) {
                 let mut position = Position { strand: (draw(strand_count) * draw(2)) as u32, time };
                 if draw(3) > 0 {
-                    position = Position { strand: strands.add(position, 0, draw(8) > 0), time: time + 1 };
+                    let strand = strands.add(position, 0, draw(8) > 0);
+                    // An awaited strand starts no phase, so each race is a cycle.
+                    phases.start_strand(&strands, [position.strand, strand], true);
+                    position = Position { strand, time: time + 1 };
                     strand_count += 1;
                 }
                 positions.push(position);
@@ -455,12 +425,12 @@ mod tests {
             let mut histories = Vec::from_iter(accesses.iter().map(|_| History::default()));
             for (history, accesses) in histories.iter_mut().zip(&accesses) {
                 for &(position, access) in accesses {
-                    history.add_access(position, access);
+                    history.add_access(position, access, Phase::NONE);
                 }
             }
             let expected = has_race_by_definition(&strands, &accesses);
             assert_eq!(
-                find_race(&strands, &histories, &[], &|_| true).is_some(),
+                find_race(&strands, &phases, &histories, &|_| true).is_some(),
                 expected,
                 "case={case}, accesses={accesses:?}"
             );

@@ -8,10 +8,10 @@ use vatline_model::ObjectId;
 use super::{
     aliases::{Aliases, FieldCopy, FieldId},
     bounds::{COUNTER_CHANGE_BYTES, CounterChange, find_violated_counters},
-    conflicts::{Access, History, find_race},
-    jobs::{DEPENDENCY_BYTES, Dependency, is_relay},
+    conflicts::{Access, History, Race, find_race},
     location::{Location, Member},
     order::{Position, Strand, Strands},
+    phases::{PHASE_BYTES, Phase, Phases},
 };
 use crate::{
     execution::{Tables, scheduler::Frame},
@@ -27,8 +27,6 @@ pub struct RaceDetector<'a> {
     is_recording: Cell<bool>,
     /// The identity of an async function that the host is about to call and wait for.
     awaited_function: Cell<Option<usize>>,
-    /// The last result of [`Self::get_time`] without a `state`.
-    initial_time: Cell<u32>,
     /// `None` until a frame gets a log. From then on, the objects in fields are watched.
     state: RefCell<Option<Box<State>>>,
 }
@@ -37,6 +35,7 @@ pub struct RaceDetector<'a> {
 pub enum Verdict {
     Serializable,
     Cycle(Vec<Location>),
+    StaleRead(Vec<Location>),
     ViolatedBounds(Vec<Location>),
 }
 
@@ -64,7 +63,7 @@ struct FrameLog {
     overtaking_object: Option<ObjectId>,
     history_indexes: FxHashMap<Location, usize>,
     histories: Vec<History>,
-    dependencies: Vec<Dependency>,
+    phases: Phases,
     /// Those of bounded counters that have not been undone, from the first one beside a running strand.
     counter_changes: Vec<CounterChange>,
 }
@@ -74,12 +73,17 @@ impl FrameLog {
         self.running_strand_count > 0 || self.position.strand != 0
     }
 
+    fn has_concurrency(&self) -> bool {
+        self.has_running_strand() || self.phases.get_current_phase(0) != Phase::NONE
+    }
+
     /// Returns whether `location` is new. Charges the added memory to the budget of `context`.
     fn add_access(&mut self, location: &Location, access: Access, context: &Context) -> bool {
         let index = *self.history_indexes.entry(location.clone()).or_insert(self.histories.len());
         let is_new = index == self.histories.len();
         self.histories.extend(is_new.then(History::default));
-        let added_bytes = self.histories[index].add_access(self.position, access)
+        let phase = self.phases.get_current_phase(self.position.strand);
+        let added_bytes = self.histories[index].add_access(self.position, access, phase)
             + usize::from(is_new) * 2 * size_of::<(Location, usize, History)>();
         if added_bytes > 0 {
             context.budget().charge_heap(added_bytes);
@@ -91,6 +95,10 @@ impl FrameLog {
 impl State {
     fn get_log(&mut self) -> &mut FrameLog {
         self.logs.last_mut().expect("the current frame has a log")
+    }
+
+    fn update_phases(&mut self, update: impl FnOnce(&mut Phases, &Strands)) {
+        update(&mut self.logs.last_mut().expect("the current frame has a log").phases, &self.strands);
     }
 
     /// Moves the innermost log to a new position in `strand`, and returns it. A job that a nested call runs for its caller
@@ -127,7 +135,6 @@ impl<'a> RaceDetector<'a> {
             has_queued_call: Cell::new(false),
             is_recording: Cell::new(false),
             awaited_function: Cell::new(None),
-            initial_time: Cell::new(0),
             state: RefCell::new(None),
         }
     }
@@ -151,7 +158,7 @@ impl<'a> RaceDetector<'a> {
                 for instance in self.tables.instances.borrow().iter() {
                     instance.list_touched_fields().iter().flat_map(|(_, value)| value).for_each(Value::watch);
                 }
-                Box::new(State { time: self.initial_time.get(), ..State::default() })
+                Box::default()
             });
             if state.logs.last().is_none_or(|log| log.frame_depth != frame.depth) {
                 state.logs.push(FrameLog { id: state.time, frame_depth: frame.depth, ..FrameLog::default() });
@@ -163,7 +170,7 @@ impl<'a> RaceDetector<'a> {
     }
 
     fn update_recording(&self, state: &State) {
-        let is_recording = state.logs.iter().any(|log| log.has_running_strand() || log.overtaking_object.is_some());
+        let is_recording = state.logs.iter().any(|log| log.has_concurrency() || log.overtaking_object.is_some());
         if self.is_recording.replace(is_recording) != is_recording {
             self.context.set_access_reports(is_recording);
         }
@@ -185,10 +192,12 @@ impl<'a> RaceDetector<'a> {
             return 0;
         }
         let strand = self.with_new_log(frame, |state| {
-            self.context.budget().charge_heap(size_of::<Strand>());
+            self.context.budget().charge_heap(size_of::<Strand>() + PHASE_BYTES);
             state.get_log().running_strand_count += 1;
             let (start, log_id) = (state.reserve_position(parent), state.get_log().id);
-            state.strands.add(start, log_id, !function.is_undefined() && !is_awaited)
+            let strand = state.strands.add(start, log_id, !function.is_undefined() && !is_awaited);
+            state.update_phases(|phases, strands| phases.start_strand(strands, [start.strand, strand], is_awaited));
+            strand
         });
         strand.unwrap_or(0)
     }
@@ -204,52 +213,22 @@ impl<'a> RaceDetector<'a> {
         strand
     }
 
-    /// Returns a new time above 0 between the starts of the existing strands and those of later ones.
-    pub fn get_time(&self) -> u32 {
-        let mut state = self.state.borrow_mut();
-        let Some(state) = state.as_mut() else {
-            self.initial_time.update(|time| time + 1);
-            return self.initial_time.get();
-        };
-        state.time += 1;
-        state.time
-    }
-
-    /// See [`crate::quickjs::Host::get_branch_time`].
-    pub fn get_branch_time(&self, strand: u32, ancestor: u32) -> u32 {
-        let state = self.state.borrow();
-        state.as_ref().and_then(|state| state.strands.find_branch_time(strand, ancestor)).unwrap_or(0)
-    }
-
-    /// See [`Strands::get_call_rank`].
-    pub fn set_call_time(&self, strand: u32, time: u32) {
-        if let Some(state) = &mut *self.state.borrow_mut() {
-            state.strands.set_call_time(strand, time);
-        }
-    }
-
     /// Returns the strand in which the following code runs.
     #[inline]
     pub fn handle_strand_event(&self, frame: &Frame, event: StrandEvent, strand: u32) -> u32 {
         let next_strand = self.with_log(frame, |state| {
             let strand = state.enter_strand(strand).strand;
-            state.get_log().running_strand_count -= usize::from(event == StrandEvent::End && strand != 0);
+            let is_end = event == StrandEvent::End && strand != 0;
+            state.get_log().running_strand_count -= usize::from(is_end);
+            state.update_phases(|phases, strands| match event {
+                StrandEvent::ResumeApplication => phases.resume_application(strand),
+                StrandEvent::ResumePackage => phases.resume_package(strands, strand),
+                StrandEvent::End if is_end => phases.end_strand(strands, strand),
+                StrandEvent::Enter | StrandEvent::End => {}
+            });
             strand
         });
         next_strand.unwrap_or(0)
-    }
-
-    /// Records that `receiver` has waited for `source`; see [`Dependency`].
-    pub fn record_dependency(&self, frame: &Frame, source: u32, receiver: u32, uses_result: bool) {
-        self.with_log(frame, |state| {
-            let log_id = state.get_log().id;
-            let is_local = |id| is_relay(id) || state.strands.get_log_id(id) == Some(log_id);
-            let is_returned_to_parent = state.strands.get_start(source).is_some_and(|start| start.strand == receiver);
-            if is_local(source) && is_local(receiver) && !is_returned_to_parent {
-                self.context.budget().charge_heap(DEPENDENCY_BYTES);
-                state.get_log().dependencies.push(Dependency { source, receiver, uses_result });
-            }
-        });
     }
 
     /// Records a successful change of a bounded counter. Returns its id, unless no log needs it.
@@ -381,7 +360,7 @@ impl<'a> RaceDetector<'a> {
         let (min_depth, mut is_new) = (get_min_log_depth(frame), false);
         let location = &state.aliases.resolve_location(location);
         for log in state.logs.iter_mut().filter(|log| log.frame_depth >= min_depth) {
-            if log.has_running_strand() || log.overtaking_object == Some(frame.instance.reference.object) {
+            if log.has_concurrency() || log.overtaking_object == Some(frame.instance.reference.object) {
                 is_new |= log.add_access(location, access, self.context);
             }
         }
@@ -411,19 +390,21 @@ impl<'a> RaceDetector<'a> {
     ) -> Option<Verdict> {
         self.with_log(frame, |state| {
             let log = state.logs.pop().expect("the frame has a log");
-            if let Some(indexes) = self.search_log(&state.strands, &log) {
+            if let Some(race) = self.search_log(&state.strands, &log) {
+                let (indexes, create_verdict): (_, fn(_) -> _) = match race {
+                    Race::Cycle(indexes) => (indexes, Verdict::Cycle),
+                    Race::StaleRead(index) => (vec![index], Verdict::StaleRead),
+                };
                 let mut locations = Vec::from_iter(
                     log.history_indexes
                         .into_iter()
                         .filter_map(|(location, index)| Some((indexes.binary_search(&index).ok()?, location))),
                 );
                 locations.sort_unstable_by_key(|(rank, _)| *rank);
-                return Verdict::Cycle(locations.into_iter().map(|(_, location)| location).collect());
+                return create_verdict(locations.into_iter().map(|(_, location)| location).collect());
             }
             let counters = find_violated_counters(&state.strands, &log.counter_changes, require_headrooms);
-            let freed_bytes =
-                log.dependencies.len() * DEPENDENCY_BYTES + log.counter_changes.len() * COUNTER_CHANGE_BYTES;
-            self.context.budget().release_heap(freed_bytes);
+            self.context.budget().release_heap(log.counter_changes.len() * COUNTER_CHANGE_BYTES);
             if counters.is_empty() {
                 return Verdict::Serializable;
             }
@@ -432,9 +413,9 @@ impl<'a> RaceDetector<'a> {
     }
 
     /// Runs [`find_race`] within the limits of the execution.
-    fn search_log(&self, strands: &Strands, log: &FrameLog) -> Option<Vec<usize>> {
+    fn search_log(&self, strands: &Strands, log: &FrameLog) -> Option<Race> {
         let (budget, charged_bytes) = (self.context.budget(), Cell::new(0));
-        let indexes = find_race(strands, &log.histories, &log.dependencies, &|byte_count| {
+        let race = find_race(strands, &log.phases, &log.histories, &|byte_count| {
             if byte_count > charged_bytes.get() {
                 budget.charge_heap(byte_count - charged_bytes.replace(byte_count));
             }
@@ -442,7 +423,7 @@ impl<'a> RaceDetector<'a> {
             !budget.is_interrupted()
         });
         budget.release_heap(charged_bytes.get());
-        indexes
+        race
     }
 
     /// Drops the logs of the frames within `caller`, which have been undone.

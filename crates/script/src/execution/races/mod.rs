@@ -3,7 +3,7 @@
 //! Code runs once, in JavaScript's order. A **strand** is an async call or a callback of a promise, with all calls that it
 //! makes. An awaited call needs none unless another is running, and `patches/strands.patch` covers packages. Strands form a
 //! [tree](order). The [`RaceDetector`] records which position in that tree accesses which [`Location`], and searches for a
-//! [cycle of conflicts](conflicts) when the frame ends. It also checks the [bounds] of counters.
+//! [cycle of conflicts or a stale read](conflicts) when the frame ends. It also checks the [bounds] of counters.
 //!
 //! An operation, such as a call through a reference, starts at its caller's next `await`, but its accesses belong to the
 //! position that submitted it. So the caller's accesses in between **overtake** it.
@@ -16,9 +16,9 @@ mod aliases;
 mod bounds;
 mod conflicts;
 mod detector;
-mod jobs;
 mod location;
 mod order;
+mod phases;
 
 use vatline_model::{Bounds, ErrorCode, FacetId, Reference};
 
@@ -38,6 +38,9 @@ use crate::{
 const MAX_NAMED_LOCATION_COUNT: usize = 4;
 const CYCLE_EXPLANATION: &str = "their reads and writes interleave; await each function or call where it is made, as in a \
     for...of loop, call the functions through getRef(this), or keep a sum in a Counter";
+const STALE_READ_EXPLANATION: &str = "one only reads it and another changes it afterwards, so a decision can rest on a stale \
+    value; await each function where it is called, as in a for...of loop, or await only the independent work concurrently and \
+    then check and change the state";
 const BOUNDS_EXPLANATION: &str = "their additions stay within the bounds only because they interleave; make the additions \
     that depend on each other in one function, each after those that it needs";
 
@@ -93,6 +96,7 @@ impl Runner<'_> {
             None => Ok(()),
             Some(Verdict::Serializable) => self.context.check_interrupt(),
             Some(Verdict::Cycle(locations)) => self.fail_on_race(frame, &locations, CYCLE_EXPLANATION),
+            Some(Verdict::StaleRead(locations)) => self.fail_on_race(frame, &locations, STALE_READ_EXPLANATION),
             Some(Verdict::ViolatedBounds(locations)) => self.fail_on_race(frame, &locations, BOUNDS_EXPLANATION),
         }
     }

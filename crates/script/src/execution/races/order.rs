@@ -2,8 +2,6 @@
 
 use std::cmp::Ordering;
 
-use rustc_hash::FxHashSet;
-
 /// A point in the code of a strand. Strand 0 is the method of a call, and `time` counts events of the execution.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Position {
@@ -14,8 +12,6 @@ pub struct Position {
 #[derive(Clone, Copy)]
 pub struct Strand {
     start: Position,
-    /// When the application has called the package that started it in a later job, or else the time of `start`.
-    call_time: u32,
     ancestor_count: u32,
     /// A skew-binary jump pointer, so that finding an ancestor takes logarithmic time. A pool can nest thousands of strands.
     jump: u32,
@@ -45,9 +41,9 @@ impl Strands {
         self.get(id).map(|strand| strand.start)
     }
 
-    /// Returns whether a strand starts at `position`.
-    pub fn is_start(&self, position: Position) -> bool {
-        self.find_by_start(position).is_some()
+    /// Returns the id of the strand that starts at `position`.
+    pub fn find_id(&self, position: Position) -> Option<u32> {
+        Some(self.0.binary_search_by_key(&position.time, |strand| strand.start.time).ok()? as u32 + 1)
     }
 
     /// Returns whether an async call that is not awaited at once starts at `position`.
@@ -64,33 +60,8 @@ impl Strands {
         self.0[id as usize - 1].generator = generator;
     }
 
-    pub fn set_call_time(&mut self, id: u32, time: u32) {
-        self.0[id as usize - 1].call_time = time;
-    }
-
-    /// Returns a key that orders the branch that starts at `start_time` among its siblings as if no package delayed a strand.
-    pub fn get_call_rank(&self, start_time: u32) -> [u32; 2] {
-        [self.find_by_time(start_time).map_or(start_time, |strand| strand.call_time), start_time]
-    }
-
-    /// Returns the position at which a strand has been started at `time`.
-    pub fn find_start(&self, time: u32) -> Option<Position> {
-        self.find_by_time(time).map(|strand| strand.start)
-    }
-
-    /// Adds the strand `id` and its ancestors to `set`, which has the ancestors of each of its members.
-    pub fn insert_with_ancestors(&self, set: &mut FxHashSet<u32>, mut id: u32) {
-        while let Some(start) = self.get_start(id).filter(|_| set.insert(id)) {
-            id = start.strand;
-        }
-    }
-
     fn find_by_start(&self, position: Position) -> Option<&Strand> {
-        self.find_by_time(position.time)
-    }
-
-    fn find_by_time(&self, start_time: u32) -> Option<&Strand> {
-        self.0.get(self.0.binary_search_by_key(&start_time, |strand| strand.start.time).ok()?)
+        self.get(self.find_id(position)?)
     }
 
     fn count_ancestors(&self, id: u32) -> u32 {
@@ -112,7 +83,6 @@ impl Strands {
         };
         self.0.push(Strand {
             start,
-            call_time: start.time,
             ancestor_count: self.count_ancestors(start.strand) + 1,
             jump,
             log_id,
@@ -138,13 +108,6 @@ impl Strands {
             }
         }
         positions
-    }
-
-    /// Returns the time at which `ancestor` has started the strand that is or contains `strand`. The ids can be unknown.
-    pub fn find_branch_time(&self, strand: u32, ancestor: u32) -> Option<u32> {
-        self.get(strand).filter(|_| ancestor < strand)?;
-        let [branch, other] = self.find_branches([strand, ancestor].map(|strand| Position { strand, time: 0 }));
-        (other.strand == ancestor).then_some(branch.time)
     }
 
     /// Compares in call order. The start of a strand is equal to each position in it.
