@@ -85,6 +85,12 @@ groups:
         labels: { severity: ticket }
         annotations:
           summary: The 99th percentile of requests is above 100 ms.
+      - alert: VatlineDiskFilling
+        expr: vatline_replication_disk_pressure > 0
+        for: 5m
+        labels: { severity: ticket }
+        annotations:
+          summary: The disk of {{ $labels.instance }} has room for less than a quarter more data. Enlarge it, or add nodes.
       - alert: VatlineSlowDisk
         expr: rate(vatline_server_log_sync_seconds_total[5m]) / rate(vatline_server_log_syncs_total[5m]) > 0.02
         for: 10m

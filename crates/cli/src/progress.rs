@@ -28,12 +28,16 @@ const STALL_TIME: Duration = Duration::from_secs(30);
 enum Obstacle {
     NoMajority,
     UnreachableDestination(NodeId),
+    FullDestination(NodeId),
 }
 
 impl Obstacle {
     fn describe_remedy(self) -> String {
         match self {
             Self::NoMajority => "has no majority. Start the nodes that `vatline status` lists as unreachable".into(),
+            Self::FullDestination(node) => {
+                format!("does not fit on the disk of node={node}. Enlarge that, or add a node")
+            }
             Self::UnreachableDestination(node) => {
                 format!("has no replica that reaches node={node}. Move it to other nodes, or repair those links")
             }
@@ -65,8 +69,12 @@ pub async fn wait_for_moves(
     let find_blocked_timeline = async || {
         let status: ClusterStatus = ask_directory(client, DirectoryRequest::GetStatus).await.ok()?;
         let outages = status.unavailable_timelines.into_iter().map(|timeline| (timeline, Obstacle::NoMajority));
-        let cuts =
-            status.blocked_moves.into_iter().map(|(timeline, node)| (timeline, Obstacle::UnreachableDestination(node)));
+        let find_obstacle = |node| {
+            let space = status.nodes.iter().find(|other| other.member.id == node).and_then(|other| other.disk_space);
+            let is_full = space.is_some_and(|space| space.pressure >= vatline_model::DiskPressure::High);
+            if is_full { Obstacle::FullDestination(node) } else { Obstacle::UnreachableDestination(node) }
+        };
+        let cuts = status.blocked_moves.into_iter().map(|(timeline, node)| (timeline, find_obstacle(node)));
         for (timeline, obstacle) in outages.chain(cuts) {
             if is_awaited(
                 &ask_directory::<Location>(client, DirectoryRequest::Locate { timeline }).await.ok()?.without_shards(),

@@ -10,7 +10,7 @@ export interface NodeSummary {
   failure_domain: string;
   state: "joining" | "active" | "dead" | "draining";
   is_reachable: boolean;
-  degradation: "slow_network" | "slow_disk" | "stalls" | "cut_links" | "stalled_checkpoint" | "missing_code" | "stalled_uploads" | null;
+  degradation: "slow_network" | "slow_disk" | "stalls" | "cut_links" | "stalled_checkpoint" | "missing_code" | "stalled_uploads" | "full_disk" | null;
   withheld_timeline_count: number;
   replica_count: number;
   /** Empty if the node is reachable. */

@@ -191,6 +191,7 @@ fn describe_node(
         suspected_nodes: replicator.suspected_peers().collect(),
         has_map: context.map.version() > Version(0),
         degradation: replicator.get_degradation(),
+        disk_space: replicator.get_disk_space(context.node_id),
 
         disk: replicator.get_disk_state(),
         withheld_timelines,

@@ -166,6 +166,13 @@ pub enum Command {
         id: u64,
         nodes: Vec<NodeId>,
     },
+    /// Ends the drains of `nodes`, and refuses every `StartDrain` of them with a lower id.
+    CancelDrain {
+        id: u64,
+        nodes: Vec<NodeId>,
+    },
+    /// For this long, the sender has had no room for further replicas.
+    ReportDiskPressure(Duration),
     AllocateRequestId,
     /// `AddNode`, unless a drain with a higher `id` has found that the node is no member.
     AnnounceNode {
@@ -362,6 +369,7 @@ pub struct StatusAnswer {
     pub version: String,
     pub supported_versions: SupportedVersions,
     pub degradation: Option<Degradation>,
+    pub disk_space: vatline_model::DiskSpace,
     pub deploy: DeployNumber,
     pub transactions: TransactionReport,
     pub record: vatline_model::admin::record::RecordReport,

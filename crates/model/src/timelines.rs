@@ -25,6 +25,8 @@ pub enum Degradation {
     MissingCode,
     /// From cluster version 2 on. The node cannot upload to the archive, and its peers can.
     StalledUploads,
+    /// See [`crate::DiskPressure::Full`].
+    FullDisk,
 }
 
 /// How a node's uploads to the archive are doing. The default is that of a node without an archive.
@@ -46,6 +48,7 @@ impl fmt::Display for Degradation {
             Self::StalledCheckpoint => "stalled checkpoint",
             Self::MissingCode => "missing code",
             Self::StalledUploads => "stalled uploads",
+            Self::FullDisk => "full disk",
         })
     }
 }
@@ -280,6 +283,16 @@ pub trait Timelines {
     /// Returns true if no execution may start on `timeline`, because too many bytes wait for the disk or for followers,
     /// or because the node's [`crate::MemoryBudget`] is exhausted.
     fn is_backlogged(&self, timeline: TimelineId) -> bool;
+
+    /// Returns false if [`Self::check_disk_space`] succeeds for all nodes.
+    fn has_full_disks(&self) -> bool {
+        false
+    }
+
+    /// Fails if every running majority of `replicas` has a disk that is known to be [`crate::DiskPressure::Full`].
+    fn check_disk_space(&self, _replicas: &[NodeId]) -> Result<(), crate::Failure> {
+        Ok(())
+    }
 
     /// Like [`Self::is_backlogged`], for an execution that frees memory and therefore ignores the budget.
     fn is_log_backlogged(&self, timeline: TimelineId) -> bool {

@@ -11,6 +11,8 @@ use crate::Config;
 
 /// In bytes per second. Every repair ends, whatever the load.
 const MIN_RATE: f64 = (4 << 20) as f64;
+/// Sending this many bytes takes about as much CPU time as the rest of the move of a vat.
+const SESSION_BYTES: f64 = (16 << 10) as f64;
 /// Per tick.
 const GROWTH_FACTOR: f64 = 1.25;
 /// Commits are delayed above this multiple of their baseline, plus [`LATENCY_SLACK`].
@@ -57,6 +59,11 @@ impl Throttle {
     /// Replaces a charge that was an estimate.
     pub fn correct_charge(&mut self, charged_time: Duration, actual_time: Duration) {
         self.next_time = (self.next_time + actual_time).saturating_sub(charged_time);
+    }
+
+    /// Ends the steps of this flush, although the rate allows more.
+    pub fn wait_for_next_step(&mut self, now: Duration) {
+        (self.next_time, self.is_waiting) = (self.next_time.max(now + vatline_model::MIN_STEP_TIME), true);
     }
 
     /// Precedes the search for ready steps.
@@ -108,6 +115,11 @@ impl BackgroundPacer {
 
     pub fn compute_snapshot_time(&self, byte_count: usize) -> Duration {
         Duration::from_secs_f64(byte_count as f64 / self.rate)
+    }
+
+    /// Returns the charge for the changes of membership and the election that a snapshot comes with.
+    pub fn compute_session_time(&self) -> Duration {
+        Duration::from_secs_f64(SESSION_BYTES / self.rate.max(MIN_RATE))
     }
 
     /// A lagging follower also gets twice what the leaders write, so it catches up within the time of its absence.

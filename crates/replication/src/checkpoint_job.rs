@@ -54,21 +54,25 @@ impl CheckpointJob {
         let Self { mut checkpoint, runs, run_store_ids, snapshot_writes, replicas, released_pins, hash_seed, .. } =
             self;
         drop(released_pins);
-        for (store_id, chunks) in snapshot_writes {
-            let rows = RowAccumulator::new(hash_seed).fold_writes(chunks.iter().flat_map(|chunk| split_writes(chunk)));
-            checkpoint.rows.extend(rows.into_iter().map(|(key, row)| (store_id, key.into(), row.into_update())));
-        }
         for (timeline, stored) in replicas {
             checkpoint.set_replica_metadata(timeline, Some(encode_metadata(&stored)));
         }
         let log_start = checkpoint.log_start;
-        let mut runs = Vec::from_iter(run_store_ids.into_iter().zip(runs.iter().map(|(_, run)| run)));
-        runs.sort_by_key(|(store_id, _)| *store_id);
-        // The store takes the rows of each run while the CPU cache still has them, and none is copied before that.
+        let runs = run_store_ids.into_iter().zip(&runs).map(|(store_id, (_, run))| (store_id, Some(run), &[][..]));
+        let mut sources =
+            Vec::from_iter(runs.chain(snapshot_writes.iter().map(|(store_id, chunks)| (*store_id, None, &chunks[..]))));
+        sources.sort_by_key(|(store_id, ..)| *store_id);
+        assert!(sources.is_sorted_by(|left, right| left.0 < right.0), "a replica has both entries and a snapshot");
+        // The store takes the rows of each source while the CPU cache still has them, and none is copied before that.
         let mut accumulator = RowAccumulator::new(hash_seed);
-        let mut rows = runs.iter().flat_map(|&(store_id, run)| {
-            run.prefetch_entries();
-            let rows = accumulator.fold_writes(run.payloads().flat_map(|payload| decode_writes(payload.data)));
+        let mut rows = sources.iter().flat_map(|&(store_id, run, chunks)| {
+            let rows = match run {
+                Some(run) => {
+                    run.prefetch_entries();
+                    accumulator.fold_writes(run.payloads().flat_map(|payload| decode_writes(payload.data)))
+                }
+                None => accumulator.fold_writes(chunks.iter().flat_map(|chunk| split_writes(chunk))),
+            };
             rows.into_iter().map(move |(key, row)| (store_id, key, row))
         });
         store.apply_checkpoint_after_rows(&mut rows, checkpoint)?;

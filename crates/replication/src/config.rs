@@ -71,7 +71,7 @@ pub struct Config {
     /// The size of the received chunks that go to the state store together. Every few jobs start a compaction of up to
     /// 256 MiB, however small they are, so one job per chunk limits a large snapshot to 2 MB/s. Default 32 MiB.
     pub snapshot_buffer_bytes: usize,
-    /// The rate at which this node sends the rows of snapshots. Default 32 MiB/s.
+    /// The highest rate of `background_pacer`, at which this node sends the rows of snapshots. Default 1 GiB/s.
     pub snapshot_bytes_per_second: usize,
     /// The elections that this node runs at one time. Default 1,024.
     pub max_campaign_count: usize,
@@ -114,7 +114,7 @@ impl Config {
             max_pinned_bytes: 384 << 20,
             snapshot_chunk_bytes: 512 << 10,
             snapshot_buffer_bytes: 32 << 20,
-            snapshot_bytes_per_second: 32 << 20,
+            snapshot_bytes_per_second: 1 << 30,
             max_campaign_count: 1024,
             min_active_replica_count: 8192,
             max_active_replica_count: 65_536,

@@ -11,7 +11,7 @@ use indexmap::IndexSet;
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 use rustc_hash::{FxBuildHasher, FxHashMap, FxHashSet};
 use vatline_model::{
-    ByteReserve, MemoryPressure, NodeId, StoreRead, TimelineEvent, TimelineId, Timestamp,
+    ByteReserve, DiskPressure, DiskSpace, MemoryPressure, NodeId, StoreRead, TimelineEvent, TimelineId, Timestamp,
     admin::replication::ReplicationReport,
 };
 use vatline_storage::{LogSequence, RowReader, StateStore};
@@ -87,6 +87,9 @@ pub(crate) struct Context {
     pub is_ready: bool,
     pub sync_progress: SyncProgress,
     pub is_disk_stalled: bool,
+    pub disk_space: DiskSpace,
+    /// This node or a peer is at [`DiskPressure::Full`].
+    pub has_full_disks: bool,
     /// The highest fence that this node has put into an entry. No other entry of its own is ahead of its hybrid clock.
     pub logged_fence: Timestamp,
     /// That of the latest capture for the archive. It binds the unloaded replicas too.
@@ -197,6 +200,8 @@ impl Context {
             is_ready: false,
             sync_progress: SyncProgress::default(),
             is_disk_stalled: false,
+            disk_space: DiskSpace::default(),
+            has_full_disks: false,
             logged_fence: Timestamp::default(),
             archive_fence: Timestamp::default(),
             is_stopping: false,
@@ -246,6 +251,12 @@ impl Context {
         membership.is_majority(|member| self.is_available(member))
     }
 
+    /// The directory's entries are small, and an operator needs them to add or drain a node.
+    #[inline]
+    pub fn lacks_space_for(&self, timeline: TimelineId) -> bool {
+        self.disk_space.pressure == DiskPressure::Exhausted && timeline != TimelineId::DIRECTORY
+    }
+
     /// Returns true if the log or the checkpoints are too far behind for new work.
     pub fn is_disk_backlogged(&self) -> bool {
         self.outbox.get_unsynced_bytes() > self.config.max_unsynced_bytes || self.are_checkpoints_backlogged()
@@ -285,6 +296,9 @@ impl Context {
     /// Returns whether the disk has room for the entries of `append`.
     pub fn admit_entries(&mut self, append: &AppendSummary) -> bool {
         let &AppendSummary { timeline, byte_count, .. } = append;
+        if byte_count > 0 && self.lacks_space_for(timeline) {
+            return false;
+        }
         let is_log_overrun = if self.has_uncheckpointed_bytes_above(OVERRUN_LOG_FACTOR) {
             // A new leader serves nothing until its whole log has committed, so only the memory budget stops a required voter.
             !self.is_required_for_commit(append) || self.config.memory.is_exhausted()

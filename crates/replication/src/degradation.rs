@@ -76,6 +76,8 @@ pub(crate) struct DegradationDetector {
     pub is_code_missing: bool,
     /// Its uploads to the archive make no progress. Only a leader's upload proves that an active timeline is complete.
     pub is_upload_stalled: bool,
+    /// See [`vatline_model::DiskPressure::Full`].
+    pub is_disk_full: bool,
     /// Most peers have uploaded since that stall began.
     pub do_peers_upload: bool,
     /// The median of the peers' scores.
@@ -164,6 +166,9 @@ impl DegradationDetector {
     }
 
     fn find_outlier(&self, sample: Scores, peers: &[HealthReport]) -> Option<Degradation> {
+        if self.is_disk_full {
+            return Some(Degradation::FullDisk);
+        }
         // Nothing moves back when the uploads of the peers stall too.
         if self.is_upload_stalled
             && (self.do_peers_upload || self.report.degradation == Some(Degradation::StalledUploads))

@@ -112,6 +112,7 @@ fn build_messages() -> Vec<NodeMessage> {
         is_watching: true,
         has_missing_entries: true,
         is_catching_up: false,
+        disk_space: Default::default(),
         clock: Default::default(),
         health: Default::default(),
     };

@@ -437,6 +437,7 @@ pub(crate) struct Heartbeat {
     pub has_missing_entries: bool,
     /// The sender should not yet take back its leaderships.
     pub is_catching_up: bool,
+    pub disk_space: vatline_model::DiskSpace,
     pub clock: ClockSample,
     pub health: HealthReport,
 }

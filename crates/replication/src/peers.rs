@@ -41,6 +41,7 @@ pub(crate) struct Peer {
     /// Those of its latest [`Heartbeat`].
     pub has_missing_entries: bool,
     pub is_catching_up: bool,
+    pub disk_space: vatline_model::DiskSpace,
     /// The connection was reset, or pings went unanswered.
     pub is_disconnected: bool,
     pub silent_tick_count: u32,
@@ -86,7 +87,7 @@ impl Peer {
             let start = heartbeat.clock.get_recipient_time().map(|time| time.min(now));
             self.deploy_lease_start = self.deploy_lease_start.max(start);
         }
-        self.health = heartbeat.health;
+        (self.health, self.disk_space) = (heartbeat.health, heartbeat.disk_space);
         self.reports_unhealthy = !heartbeat.is_healthy;
         self.is_starting = heartbeat.is_starting;
         self.is_stopping = heartbeat.is_stopping;

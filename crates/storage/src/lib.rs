@@ -23,4 +23,4 @@ pub use error::StorageError;
 pub use files::sync_directory;
 pub use log::{LogBatch, LogHandle, LogOptions, LogSequence, LogWriter, MAX_RECORD_BYTES, MIN_FRAME_BYTES, open_log};
 pub use priority::{lower_thread_priority, pause_after_work};
-pub use state::{Checkpoint, FoldedRow, MemoryStore, RowReader, SortedRows, StateReader, StateStore};
+pub use state::{Checkpoint, FoldedRow, MemoryStore, RowReader, SortedRows, StateReader, StateStore, StoreSpace};

@@ -91,6 +91,9 @@ pub struct DrainArguments {
     /// Remove the node without copying its record or uploading its archive spool. Turns that only it has are lost.
     #[arg(long = "discard-record")]
     is_record_discarded: bool,
+    /// End an unfinished drain instead. The node stays a member, and gets its share of the replicas again.
+    #[arg(long = "cancel", conflicts_with = "is_record_discarded")]
+    is_cancellation: bool,
     #[command(flatten)]
     cluster: ClusterOptions,
 }
@@ -254,9 +257,21 @@ async fn wait_for_balance(client: &Client, node: NodeId) -> anyhow::Result<()> {
 }
 
 async fn drain_node(
-    DrainArguments { node, domain, is_record_discarded, cluster }: DrainArguments,
+    DrainArguments { node, domain, is_record_discarded, is_cancellation, cluster }: DrainArguments,
 ) -> anyhow::Result<()> {
     let client = cluster.create_operator_client()?;
+    if is_cancellation {
+        let nodes = match domain {
+            Some(domain) => list_domain_nodes(&client, &cluster, &domain).await?,
+            None => Vec::from_iter(node.map(NodeId)),
+        };
+        let request = DirectoryRequest::CancelDrain { id: allocate_request_id(&client).await?, nodes: nodes.clone() };
+        ask_directory::<Progress>(&client, request).await?;
+        return match cluster.is_json {
+            true => print_json(&json!({"ids": nodes})),
+            false => print_line(format!("Node {} is not draining, and stays a member.", format_list(&nodes, 12))),
+        };
+    }
     let Some(node) = node.map(NodeId) else {
         let nodes = list_domain_nodes(&client, &cluster, &domain.expect("the parser requires ID or --domain")).await?;
         let results = drain_members(client, &cluster, &nodes, is_record_discarded).await?;

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use vatline_model::{
-    DeployNumber, TimelineId,
+    DeployNumber, DiskPressure, DiskSpace, TimelineId,
     admin::{
         directory::{
             CLOSED_CLUSTER_MESSAGE, ClusterStatus, DirectoryRequest, FailureTolerance, LOST_TIMELINES_MESSAGE,
@@ -81,6 +81,10 @@ pub async fn run(Arguments { is_complete, cluster }: Arguments) -> anyhow::Resul
         )?;
     }
 
+    for warning in status.nodes.iter().filter_map(describe_disk_pressure) {
+        print_line(warning)?;
+    }
+
     if status.is_closed {
         print_line(format!("\nwarning: {CLOSED_CLUSTER_MESSAGE}"))?;
     }
@@ -108,6 +112,24 @@ pub async fn run(Arguments { is_complete, cluster }: Arguments) -> anyhow::Resul
         print_table(&["OBJECT", "FIELD", "TRANSACTIONS"], rows)?;
     }
     loss_description.map_or(Ok(()), |description| print_line(format!("\n{description}")))
+}
+
+fn describe_disk_pressure(node: &NodeStatus) -> Option<String> {
+    let DiskSpace { pressure, total_bytes, free_bytes, reserved_bytes } = node.disk_space?;
+    let effect = match pressure {
+        DiskPressure::None => return None,
+        DiskPressure::Low => "It will soon accept no further replica",
+        DiskPressure::High | DiskPressure::Severe => "It accepts no further replica, so repairs and moves to it wait",
+        DiskPressure::Full => "Vats that need it for a majority refuse the calls that delete nothing",
+        DiskPressure::Exhausted => "It stores no write",
+    };
+    let [total_mib, free_mib, reserved_mib] =
+        [total_bytes, free_bytes, reserved_bytes].map(|byte_count| byte_count >> 20);
+    Some(format!(
+        "Disk              node {} has {free_mib} of {total_mib} MiB free, of which {reserved_mib} are reserved. {effect}; \
+         enlarge its disk, or add nodes",
+        node.member.id
+    ))
 }
 
 fn describe_tolerance(FailureTolerance { node_count, domain_count }: FailureTolerance) -> String {

@@ -1,5 +1,6 @@
 //! Makes this node's replicas follow the map, and tells the directory what only their hosts can know.
 
+mod disk_space;
 mod founding;
 mod isolation;
 mod leadership;
@@ -39,6 +40,7 @@ pub struct Hosting {
     leadership_return: LeadershipReturn,
     shedder: Shedder,
     suspect_reporter: SuspectReporter,
+    disk_space_reporter: disk_space::DiskSpaceReporter,
     is_stopping: bool,
 }
 
@@ -57,6 +59,7 @@ impl Hosting {
             leadership_return,
             shedder,
             suspect_reporter,
+            disk_space_reporter: Default::default(),
             is_stopping: false,
         }
     }
@@ -157,6 +160,7 @@ impl Hosting {
         // A node is activated only after its registration, so that its disk covers the vats that it is then given.
         if registration::find_own_disks(context, replicator).is_some() {
             self.suspect_reporter.tick(context, exchanges, replicator);
+            self.disk_space_reporter.tick(context, exchanges, replicator);
         }
         if !self.is_stopping {
             self.mover.tick(context, exchanges, replicator);

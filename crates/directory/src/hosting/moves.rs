@@ -13,7 +13,7 @@ use std::{
 };
 
 use rand::seq::SliceRandom;
-use vatline_model::{LeaderStatus, NodeId, TimelineId, Timelines, admin::directory::MemberState};
+use vatline_model::{DiskPressure, LeaderStatus, NodeId, TimelineId, Timelines, admin::directory::MemberState};
 use vatline_replication::Replicator;
 
 use crate::{
@@ -74,7 +74,7 @@ impl Mover {
                 finished_moves.push(key);
             } else if is_target_set || self.started_moves.contains_key(&key) {
                 started_moves.insert(key, self.started_moves.get(&key).copied().unwrap_or(context.now));
-            } else {
+            } else if !lacks_room(replicator, timeline, assignment) {
                 let is_intact =
                     !assignment.replicas().iter().any(|&node| replicator.get_failure_detector().is_suspected(node));
                 let is_evacuation = is_intact && !assignment.is_pinned && is_evacuation(&context.map, assignment);
@@ -133,6 +133,13 @@ impl Mover {
             self.pinged_nodes.insert(node, false);
         }
     }
+}
+
+/// Returns true if a node that the move adds is known to refuse its snapshot.
+fn lacks_room(replicator: &Replicator, timeline: TimelineId, assignment: &Assignment) -> bool {
+    let mut added = assignment.goal().iter().filter(|node| !assignment.replicas().contains(node));
+    timeline != TimelineId::DIRECTORY
+        && added.any(|&node| replicator.get_disk_space(node).pressure >= DiskPressure::High)
 }
 
 /// Keeps a bounded number of `timelines` active.

@@ -157,6 +157,8 @@ impl Leader {
                 return self.add_node(member);
             }
             Command::StartDrain { id, nodes } => return self.start_drain(context, timelines, id, &nodes),
+            Command::CancelDrain { id, nodes } => return self.cancel_drain(timelines, id, &nodes),
+            Command::ReportDiskPressure(duration) => self.health.record_disk_pressure(context.now, sender, duration),
             Command::DrainNode(node) => return self.finish_drain(context, timelines, node),
             Command::ReportSuspects(suspects) => self.health.handle_report(context.now, &self.map, sender, &suspects),
             Command::Activate => self.activate_node(context, sender),
@@ -166,7 +168,10 @@ impl Leader {
 
     fn grant_spares(&mut self, context: &Context, requested_replica_count: u8, count: usize) -> Result<Reply, Failure> {
         let count = count.min(MAX_GRANT_SIZE);
-        let is_reachable = |node| self.health.is_reachable(node);
+        // A node without room counts as unreachable, so it gets a vat only if every copyset has such a node.
+        let is_reachable = |node| {
+            self.health.is_reachable(node) && self.health.get_disk_pressure_duration(context.now, node).is_none()
+        };
         let mut timelines = self.spares.take_free(requested_replica_count, count, |timeline| {
             let is_healthy =
                 |&node: &NodeId| is_reachable(node) && self.map.get_state(node) == Some(MemberState::Active);

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use vatline_model::{Failure, Key, NodeId, Row, TimelineId, Timelines, admin::directory::MemberState};
+use vatline_model::{ErrorCode, Failure, Key, NodeId, Row, TimelineId, Timelines, admin::directory::MemberState};
 
 use super::{
     Leader,
@@ -13,14 +13,19 @@ use crate::{
     context::Context,
     message::Reply,
     operations::refuse_request,
-    planning::{Balancing, DEFAULT_REPLICA_COUNT, can_have_majority, limit_replica_count, plan_moves},
+    planning::{Balancing, DEFAULT_REPLICA_COUNT, can_have_majority, can_move_to, limit_replica_count, plan_moves},
 };
 
-/// A row with this byte and the big-endian node id as its key marks a node that `Command::StartDrain` has named.
+/// A row with this byte and the big-endian node id as its key marks a node that `Command::StartDrain` has named. Its value
+/// is the id of that command, or empty if release 0.5.0 has written it.
 const RETAINED_NODE_KEY_PREFIX: u8 = b'h';
 
 fn encode_retained_node_key(node: NodeId) -> Key {
     Key::from(&[RETAINED_NODE_KEY_PREFIX][..]).with_suffix(&node.0.to_be_bytes())
+}
+
+fn decode_drain_id(row: &Row) -> u64 {
+    row.get_value().and_then(|value| value.try_into().ok()).map_or(0, u64::from_be_bytes)
 }
 
 impl Leader {
@@ -42,12 +47,62 @@ impl Leader {
             nodes.iter().for_each(|&node| Subject::Drain(node).write_last_request(timelines, id, Some(refusal)));
         })?;
         for &node in &draining_nodes {
-            timelines.write_row(TimelineId::DIRECTORY, encode_retained_node_key(node), Row::from_value(&[]));
+            let key = encode_retained_node_key(node);
+            let drain_id = id.max(decode_drain_id(&timelines.read_row(TimelineId::DIRECTORY, &key)));
+            timelines.write_row(TimelineId::DIRECTORY, key, Row::from_value(&drain_id.to_be_bytes()));
         }
         let hosts = self.map.live_assignments().map(|(_, assignment)| assignment.hosts());
         Ok(report_progress(
             hosts.filter(|hosts| hosts.iter().any(|node| draining_nodes.contains(&node.host()))).count() as u32,
         ))
+    }
+
+    /// Undoes the unfinished moves off `nodes`, which then get their share of the replicas like new ones.
+    pub(super) fn cancel_drain(
+        &mut self,
+        timelines: &mut impl Timelines,
+        id: u64,
+        nodes: &[NodeId],
+    ) -> Result<Reply, Failure> {
+        let is_member = |node: NodeId| {
+            node == node.host() && self.map.get_state(node).is_some_and(|state| state != MemberState::Removed)
+        };
+        if let Some(node) = nodes.iter().find(|&&node| !is_member(node)) {
+            return refuse_request(format!("node={node} is not a member, or has been removed"));
+        }
+        let mut returning_nodes = BTreeSet::new();
+        for &node in nodes {
+            // A late copy must not end a later drain, whose id is in the row of the retained node.
+            let drain_row = timelines.read_row(TimelineId::DIRECTORY, &encode_retained_node_key(node));
+            if id <= Subject::Drain(node).read_last_request(timelines).0.max(decode_drain_id(&drain_row)) {
+                continue;
+            }
+            let refusal = Failure::new(ErrorCode::InvalidRequest, format!("the drain of node={node} was cancelled"));
+            Subject::Drain(node).write_last_request(timelines, id, Some(&refusal));
+            timelines.write_row(TimelineId::DIRECTORY, encode_retained_node_key(node), Row::default());
+            if self.map.get_state(node) == Some(MemberState::Draining) {
+                let has_run = self.map.get_disks(node).is_some_and(|disks| !disks.registrations.is_empty());
+                self.map.set_state(node, if has_run { MemberState::Active } else { MemberState::Joining });
+                returning_nodes.insert(node);
+            }
+        }
+        if returning_nodes.is_empty() {
+            return Ok(report_progress(0));
+        }
+        for timeline in self.map.moving_timelines().clone() {
+            let assignment = self.map.get_assignment(timeline).expect("a moving timeline is in the map");
+            let (replicas, map) = (assignment.replicas(), &self.map);
+            let is_working =
+                |&node: &NodeId| map.get_state(node) == Some(MemberState::Active) && map.is_reachable(node);
+            if replicas.iter().any(|node| returning_nodes.contains(&node.host()))
+                && replicas.iter().all(is_working)
+                && can_move_to(map, assignment, replicas)
+            {
+                self.map.set_assignment(timeline, assignment.with_goal(replicas));
+            }
+        }
+        plan_moves(&mut self.map, Balancing::Level);
+        Ok(report_progress(0))
     }
 
     /// Drains `nodes` in one plan, so that none receives the replicas of another. Returns those that are not removed yet.
@@ -82,6 +137,9 @@ impl Leader {
         let is_member =
             node == node.host() && self.map.get_state(node).is_some_and(|state| state != MemberState::Removed);
         if is_member && timelines.read_row(TimelineId::DIRECTORY, &encode_retained_node_key(node)).is_empty() {
+            if let (_, Some(refusal)) = Subject::Drain(node).read_last_request(timelines) {
+                return Err(refusal);
+            }
             return refuse_request(format!(
                 "no drain of node={node} has started. The command of a release before 0.3.0 would lose that node's \
                  record; run `vatline node drain` with the same binary as the nodes"

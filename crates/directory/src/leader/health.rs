@@ -53,6 +53,8 @@ pub struct Health {
     answer_times: BTreeMap<NodeId, Duration>,
     /// By reporter and suspect: the time of the last report, and how long the suspicion had lasted.
     reports: BTreeMap<(NodeId, NodeId), (Duration, Duration)>,
+    /// The same for the hosts that accept no replica.
+    disk_pressure_reports: BTreeMap<NodeId, (Duration, Duration)>,
     next_destination_check: Duration,
     /// When a mass failure was last observed. Stragglers get the full delay from then on.
     last_mass_failure: Duration,
@@ -86,6 +88,7 @@ impl Health {
             suspects: nodes.map(|node| (node, Suspect::new(now, Evidence::Confirmed))).collect(),
             answer_times: BTreeMap::new(),
             reports: BTreeMap::new(),
+            disk_pressure_reports: BTreeMap::new(),
             next_destination_check: now + DESTINATION_CHECK_INTERVAL,
             last_mass_failure: Duration::ZERO,
         }
@@ -113,6 +116,16 @@ impl Health {
     pub fn get_cut_duration(&self, now: Duration, reporter: NodeId, node: NodeId) -> Option<Duration> {
         let &(report_time, duration) = self.reports.get(&(reporter, node))?;
         (now < report_time.min(*self.answer_times.get(&node)?) + OBSERVATION_LIFETIME).then_some(duration)
+    }
+
+    pub fn record_disk_pressure(&mut self, now: Duration, node: NodeId, duration: Duration) {
+        self.disk_pressure_reports.insert(node.host(), (now, duration));
+    }
+
+    /// Returns for how long the host of `node` has had no room for further replicas, if it has none.
+    pub fn get_disk_pressure_duration(&self, now: Duration, node: NodeId) -> Option<Duration> {
+        let &(report_time, duration) = self.disk_pressure_reports.get(&node.host())?;
+        (now < report_time + OBSERVATION_LIFETIME).then_some(duration)
     }
 
     /// A report of one shard is one of its whole host. The shards that work then answer their pings.

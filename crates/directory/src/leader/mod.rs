@@ -140,6 +140,7 @@ impl Leader {
                     | Command::StartMove { .. }
                     | Command::MoveTimeline { .. }
                     | Command::StartDrain { .. }
+                    | Command::CancelDrain { .. }
             );
             let result = self.execute_command(context, timelines, sender, command);
             if writes_rows {
@@ -178,7 +179,13 @@ impl Leader {
             && context.poll_timer(&mut self.next_repair_check, REPAIR_CHECK_INTERVAL)
         {
             let get_cut_duration = |source, destination| self.health.get_cut_duration(context.now, source, destination);
-            redirect_blocked_repairs(&mut self.map, context.settings.repair_delay, get_cut_duration);
+            let get_pressure_duration = |node| self.health.get_disk_pressure_duration(context.now, node);
+            redirect_blocked_repairs(
+                &mut self.map,
+                context.settings.repair_delay,
+                get_cut_duration,
+                get_pressure_duration,
+            );
         }
         self.spares.check_old_grants(context, &self.map);
 

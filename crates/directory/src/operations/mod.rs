@@ -152,6 +152,7 @@ impl Operations {
             DirectoryRequest::AnnounceNode { id, member } => start_command(Command::AnnounceNode { id, member }),
             DirectoryRequest::DrainNode { node } => start_command(Command::DrainNode(node)),
             DirectoryRequest::StartDrain { id, nodes } => start_command(Command::StartDrain { id, nodes }),
+            DirectoryRequest::CancelDrain { id, nodes } => start_command(Command::CancelDrain { id, nodes }),
             DirectoryRequest::AllocateRequestId => start_command(Command::AllocateRequestId),
             DirectoryRequest::OpenCluster => {
                 let call = exchanges.start_call(context, Command::OpenCluster, CALL_TIMEOUT);

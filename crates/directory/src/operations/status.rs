@@ -10,7 +10,7 @@ use std::{
 
 use rustc_hash::FxHashMap;
 use vatline_model::{
-    IdleVats, NodeId, TimelineId, TimelineSet,
+    DiskPressure, IdleVats, NodeId, TimelineId, TimelineSet,
     admin::{
         directory::{ClusterStatus, FailureTolerance, MemberState, NodeStatus},
         record::RecordReport,
@@ -66,7 +66,8 @@ pub fn build_status(map: &ClusterMap, seeds: &[NodeId], answers: Answers) -> Clu
             assignment.goal().iter().filter(|node| !assignment.replicas().contains(node) && answers.contains_key(node))
         {
             let mut sources = assignment.replicas().iter().filter_map(|node| answers.get(node)).peekable();
-            if sources.peek().is_some() && sources.all(|answer| answer.suspected_nodes.contains(node)) {
+            let lacks_room = answers[node].disk_space.pressure >= DiskPressure::High && !is_working(timeline, *node);
+            if lacks_room || (sources.peek().is_some() && sources.all(|answer| answer.suspected_nodes.contains(node))) {
                 blocked_moves.extend(class.iter().map(|timeline| (timeline, node.host())));
             }
         }
@@ -139,6 +140,11 @@ pub fn build_status(map: &ClusterMap, seeds: &[NodeId], answers: Answers) -> Clu
             supported_versions: answer.map(|answer| answer.supported_versions),
             leader_count: answer.map(|_| shards.iter().map(|shard| shard.led_timelines.len() as u32).sum()),
             degradation: answer.and_then(|_| shards.iter().find_map(|shard| shard.degradation)),
+            disk_space: shards
+                .iter()
+                .map(|shard| shard.disk_space)
+                .filter(|space| space.total_bytes > 0)
+                .max_by_key(|space| space.pressure),
             disk: answer.map(|_| untrusted_disk.unwrap_or_default()),
             withheld_timelines: withheld_timelines.into_iter().copied().collect(),
             diverged_timelines: diverged_timelines.remove(&membership.member.id).unwrap_or_default().iter().collect(),
@@ -244,6 +250,7 @@ mod tests {
             version: String::new(),
             supported_versions: SupportedVersions::THIS_RELEASE,
             degradation: None,
+            disk_space: Default::default(),
             deploy: Default::default(),
             transactions: Default::default(),
             record: Default::default(),

@@ -183,6 +183,18 @@ impl Cluster {
     }
 
     /// Returns an image of the disk of `node`. A node that starts on it cannot tell that it is a copy.
+    /// Gives `node` a file system of 100 GiB, which it fills alone.
+    pub fn set_free_gibibytes(&mut self, node: NodeId, free_gibibytes: u64) {
+        let (total_bytes, free_bytes) = (100 << 30, free_gibibytes << 30);
+        let space = vatline_storage::StoreSpace {
+            total_bytes,
+            free_bytes,
+            stored_bytes: total_bytes - free_bytes,
+            compaction_bytes: 1 << 30,
+        };
+        self.machines[&node].store.set_space(Some(space));
+    }
+
     pub fn save_disk(&self, node: NodeId) -> DiskImage {
         DiskImage(self.machines[&node].disk.duplicate(), self.machines[&node].store.duplicate())
     }

@@ -2,6 +2,7 @@
 
 mod backfills;
 mod deploys;
+mod disk_space;
 mod disks;
 mod failovers;
 mod founding;

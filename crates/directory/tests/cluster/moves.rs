@@ -380,3 +380,30 @@ fn an_announcement_that_arrives_after_the_drain_of_its_node_is_refused() {
     wait_for_completion(&mut cluster, build_request(late_id));
     assert_eq!(cluster.get_status().nodes.len(), 4);
 }
+
+#[test]
+fn a_cancelled_drain_leaves_the_node_its_share_and_refuses_late_copies() {
+    let (mut cluster, node) = (Cluster::start(5, 3), NodeId(4));
+    let vats = cluster.create_vats(NodeId(1), 600, None);
+    let replica_count = cluster.get_status().nodes[3].replica_count;
+    let [drain_id, cancellation_id, later_id] =
+        [(); 3].map(|()| cluster.ask(DirectoryRequest::AllocateRequestId).unwrap());
+    let drain = DirectoryRequest::StartDrain { id: drain_id, nodes: vec![node] };
+    let cancellation = DirectoryRequest::CancelDrain { id: cancellation_id, nodes: vec![node] };
+    assert!(!cluster.ask::<Progress>(drain.clone()).unwrap().is_complete);
+    cluster.wait_until(10 * SECOND, |cluster| {
+        cluster.get_process(node).replicator.get_report().replica_count < u64::from(replica_count)
+    });
+    cluster.ask::<Progress>(cancellation.clone()).unwrap();
+    for request in [drain, DirectoryRequest::DrainNode { node }] {
+        assert!(cluster.ask::<Progress>(request).unwrap_err().message.contains("was cancelled"));
+    }
+    cluster.wait_until_healthy(60 * SECOND);
+    let status = cluster.get_status().nodes.swap_remove(3);
+    assert!(status.state == MemberState::Active && status.replica_count > replica_count * 4 / 5, "{status:?}");
+    cluster.check_vats(&vats);
+
+    cluster.ask::<Progress>(DirectoryRequest::StartDrain { id: later_id, nodes: vec![node] }).unwrap();
+    cluster.ask::<Progress>(cancellation).unwrap();
+    assert_eq!(cluster.get_status().nodes[3].state, MemberState::Draining);
+}

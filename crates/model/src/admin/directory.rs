@@ -85,6 +85,9 @@ pub enum DirectoryRequest {
     /// Starts to move all replicas off `nodes`, and is answered likewise. Each stays a member until `DrainNode`, so that its record is read
     /// until it has been copied. After a refusal, only a request with a higher `id` starts the drain.
     StartDrain { id: u64, nodes: Vec<NodeId> },
+    /// Makes those of `nodes` that are draining active again, and refuses their `StartDrain` with a lower `id`. Answered with a
+    /// [`Progress`], which is complete.
+    CancelDrain { id: u64, nodes: Vec<NodeId> },
     /// Answered with a [`Membership`] for each shard, from the receiving node's cache, including removed nodes.
     ListMembers,
     /// Like `ListMembers`, once the node's cache reflects every earlier change of the map.
@@ -236,7 +239,7 @@ pub struct ClusterStatus {
     /// Timelines that no reachable node leads, whether or not they have a majority.
     pub leaderless_timeline_count: u32,
     pub moving_timeline_count: u32,
-    /// Each moving timeline with a running destination that none of its replicas reaches.
+    /// Each moving timeline with a running destination that none of its replicas reaches, or whose disk has no room.
     #[serde(default)]
     pub blocked_moves: Vec<(TimelineId, NodeId)>,
     pub deploy: DeployNumber,
@@ -297,6 +300,8 @@ pub struct NodeStatus {
     pub version: Option<String>,
     pub supported_versions: Option<SupportedVersions>,
     pub degradation: Option<Degradation>,
+    #[serde(default)]
+    pub disk_space: Option<crate::DiskSpace>,
     pub disk: Option<super::replication::DiskState>,
     pub deploy: Option<DeployNumber>,
     pub transactions: Option<TransactionReport>,

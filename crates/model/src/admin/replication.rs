@@ -143,6 +143,8 @@ pub struct ReplicationReport {
     pub processor_steal_percent: u64,
     pub background_bytes_per_second: u64,
     pub catch_up_bytes_total: u64,
+    /// The index of the [`crate::DiskPressure`].
+    pub disk_pressure: u64,
     pub cache_bytes: u64,
     /// Log records that wait for a sync.
     pub unsynced_bytes: u64,

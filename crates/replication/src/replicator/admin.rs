@@ -79,6 +79,7 @@ impl Replicator {
             processor_speed: self.measurements.processor.speed.into(),
             processor_steal_percent: self.measurements.processor.steal_percent.into(),
             background_bytes_per_second: context.pacer.get_rate(),
+            disk_pressure: context.disk_space.pressure as u64,
             cache_bytes: context.cache_account.byte_count as u64,
             cache_hits_total: context.cache_account.hit_count,
             cache_misses_total: context.cache_account.miss_count,

@@ -345,6 +345,14 @@ impl Timelines for Replicator {
         self.start_leader_pings(timeline);
     }
 
+    fn has_full_disks(&self) -> bool {
+        self.context.has_full_disks
+    }
+
+    fn check_disk_space(&self, replicas: &[vatline_model::NodeId]) -> Result<(), vatline_model::Failure> {
+        self.check_majority_space(replicas)
+    }
+
     fn is_backlogged(&self, timeline: TimelineId) -> bool {
         self.context.config.memory.is_exhausted() || self.is_log_backlogged(timeline)
     }
@@ -352,6 +360,8 @@ impl Timelines for Replicator {
     fn is_log_backlogged(&self, timeline: TimelineId) -> bool {
         let max_bytes = self.context.config.max_uncommitted_bytes;
         self.context.is_disk_backlogged()
+            || self.context.lacks_space_for(timeline)
+            || self.snapshots.backpressure.is_slowed(timeline)
             || self.context.uncommitted_bytes > self.context.config.memory.get_shard_bytes() / 32
             || self.replicas.get(&timeline).is_some_and(|replica| replica.get_uncommitted_bytes() > max_bytes)
     }

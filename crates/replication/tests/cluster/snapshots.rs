@@ -174,3 +174,68 @@ fn leader_does_not_serve_while_its_majority_needs_a_snapshot() {
     cluster.heal_faults();
     cluster.verify_replicas();
 }
+
+#[test]
+fn writers_wait_for_a_recipient_that_stores_less_than_they_write_unless_it_stalls() {
+    for is_stalled in [false, true] {
+        let mut cluster = start_cluster(4, 1, |config| {
+            use_slow_snapshots(config);
+            config.snapshot_buffer_bytes = 4_000;
+        });
+        cluster.run_for(ms(2_000));
+        start_move(&mut cluster, 1, &[1, 2, 4]);
+        let mut backlog_time = ms(0);
+        cluster.run_until(ms(300_000), |cluster| {
+            // The recipient stores one buffer every 500 ms.
+            let is_storing = !is_stalled && cluster.now.as_millis() % 500 < 5;
+            cluster.get_machine(NODE_4).is_checkpoint_stalled =
+                !is_storing && count_installations(cluster, NODE_4) == 0;
+            let is_backlogged = vatline_model::Timelines::is_backlogged(cluster.get_replicator(NODE_1), TIMELINE);
+            backlog_time += ms(is_backlogged.into());
+            cluster.step_probability = if is_backlogged { 0.0 } else { 0.3 };
+            if is_stalled { cluster.now > ms(30_000) } else { cluster.is_settled(TIMELINE) }
+        });
+        assert_eq!(backlog_time < ms(3_000), is_stalled, "backlog_time={backlog_time:?}");
+    }
+}
+
+fn set_free_bytes(cluster: &mut Cluster, node: NodeId, free_bytes: u64) {
+    let space =
+        vatline_storage::StoreSpace { total_bytes: 100 << 30, free_bytes, stored_bytes: 90 << 30, compaction_bytes: 0 };
+    cluster.get_machine(node).disk.store.set_space(Some(space));
+}
+
+#[test]
+fn snapshot_ends_when_the_disk_fills_and_starts_again_when_it_has_room() {
+    let mut cluster = start_cluster(4, 2, use_slow_snapshots);
+    cluster.run_for(ms(2_000));
+    // The directory is exempt.
+    cluster.get_replicator(NODE_1).reconfigure(vatline_model::TimelineId(1), 1, &get_nodes(&[1, 2, 4]));
+    cluster.run_for(ms(1_000));
+    set_free_bytes(&mut cluster, NODE_4, 3 << 30);
+    cluster.run_for(ms(30_000));
+    assert_eq!(count_installations(&mut cluster, NODE_4), 0);
+    set_free_bytes(&mut cluster, NODE_4, 20 << 30);
+    cluster.wait_until_settled(ms(60_000));
+    cluster.verify_replicas();
+}
+
+#[test]
+fn one_full_disk_stops_no_write_and_two_refuse_growth() {
+    let (mut cluster, replicas) = (start_cluster(3, 2, use_small_limits), get_nodes(&[1, 2, 3]));
+    let check_space =
+        |cluster: &mut Cluster| vatline_model::Timelines::check_disk_space(cluster.get_replicator(NODE_2), &replicas);
+    set_free_bytes(&mut cluster, NODE_3, 0);
+    cluster.run_for(ms(1_000));
+    let last_index = cluster.describe_replica(NODE_3, vatline_model::TimelineId(1)).last_index;
+    cluster.wait_for_commits(ms(500));
+    assert_eq!(cluster.describe_replica(NODE_3, vatline_model::TimelineId(1)).last_index, last_index);
+    assert_eq!(check_space(&mut cluster), Ok(()));
+
+    set_free_bytes(&mut cluster, NODE_1, 1 << 30);
+    cluster.run_for(ms(1_000));
+    assert!(check_space(&mut cluster).unwrap_err().message.contains("nearly full"));
+    [NODE_1, NODE_3].into_iter().for_each(|node| set_free_bytes(&mut cluster, node, 20 << 30));
+    cluster.verify_replicas();
+    assert_eq!(check_space(&mut cluster), Ok(()));
+}

@@ -25,6 +25,7 @@ struct Contents {
     log_start: Option<LogSequence>,
     /// The largest update so far.
     max_row_bytes: usize,
+    space: Option<crate::StoreSpace>,
 }
 
 impl MemoryStore {
@@ -35,6 +36,11 @@ impl MemoryStore {
     /// Returns an independent copy, to come back later as an old disk.
     pub fn duplicate(&self) -> Self {
         Self(Mutex::new(self.lock_contents().clone()))
+    }
+
+    /// Sets the result of [`StateStore::measure_space`]. No write fails for it.
+    pub fn set_space(&self, space: Option<crate::StoreSpace>) {
+        self.lock_contents().space = space;
     }
 
     fn lock_contents(&self) -> MutexGuard<'_, Contents> {
@@ -84,6 +90,10 @@ impl StateReader for MemoryStore {
 impl StateStore for MemoryStore {
     fn open_view(&self) -> Box<dyn StateReader> {
         Box::new(self.duplicate())
+    }
+
+    fn measure_space(&self) -> Option<crate::StoreSpace> {
+        self.lock_contents().space
     }
 
     fn estimate_seek_bytes(&self) -> usize {

@@ -58,6 +58,17 @@ pub trait StateReader: RowReader {
     fn get_log_start(&self) -> Result<LogSequence, StorageError>;
 }
 
+/// The file system of a store, and the store's part of it.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct StoreSpace {
+    pub total_bytes: u64,
+    /// Includes what running compactions have written.
+    pub free_bytes: u64,
+    pub stored_bytes: u64,
+    /// What the next compaction can write before it frees anything.
+    pub compaction_bytes: u64,
+}
+
 /// Shared between threads as `Arc<dyn StateStore>`.
 pub trait StateStore: StateReader {
     /// Returns a reader of the current state that later checkpoints do not affect. It keeps disk space in use,
@@ -72,6 +83,16 @@ pub trait StateStore: StateReader {
 
     /// Returns about how much any scan reads, even of an empty range, because it loads the rows next to that range.
     fn estimate_seek_bytes(&self) -> usize;
+
+    /// Returns `None` if the store has no known limit.
+    fn measure_space(&self) -> Option<StoreSpace> {
+        None
+    }
+
+    /// Returns true if a few more checkpoints would have to wait for a compaction. Those that can be postponed should be.
+    fn is_compaction_behind(&self) -> bool {
+        false
+    }
 
     /// Applies `checkpoint` atomically. Readers can see it before the call returns; it is durable when it returns.
     fn apply_checkpoint(&self, checkpoint: Checkpoint) -> Result<(), StorageError>;

@@ -76,7 +76,7 @@ pub(crate) fn compute_timeout_extension(timeouts: &Timeouts, cost: usize) -> Dur
 }
 
 impl CellFootprint {
-    pub(super) fn get_written_bytes(&self) -> usize {
+    pub fn get_written_bytes(&self) -> usize {
         if let Write::Put(Some(value)) = &self.write { value.len() } else { 0 }
     }
 }

@@ -299,9 +299,11 @@ impl Executor {
     fn submit_large_result(&mut self, context: &mut Context, mut transaction: Box<Transaction>, result: LargeResult) {
         transaction.end_snapshot_reads();
         let LargeResult { verdict, commit_bytes, footprints } = result;
+        let rows =
+            footprints.iter().flat_map(|(timeline, footprint)| footprint.rows.iter().map(|(_, row)| (*timeline, row)));
         if context.leaders.get(&transaction.get_root()).is_none_or(|leader| leader.epoch != transaction.epoch) {
             self.interrupt(context, transaction);
-        } else if let Err(failure) = self.admit_commit(context, &mut transaction, commit_bytes) {
+        } else if let Err(failure) = self.admit_commit(context, &mut transaction, rows, commit_bytes) {
             self.refuse(context, transaction, failure);
         } else {
             self.submit_footprints(context, transaction, verdict, footprints.clone(), Vec::new(), Freshness::Unknown);

@@ -1,12 +1,13 @@
 //! The stage in which a call records its verdict: in its root alone, by Paxos Commit, or in a stream.
 
-use std::sync::Arc;
+use std::{collections::BTreeSet, sync::Arc};
 
-use vatline_model::{Failure, Row, RowAddress};
+use vatline_model::{Failure, Row, RowAddress, TimelineId};
 
 use super::{Executor, Origin, Phase, Transaction, answers::Durability, stages::Completion};
 use crate::{
-    cells::{Footprint, Footprints},
+    Host,
+    cells::{Footprint, Footprints, RowFootprint, Write},
     claim::restore_result_row,
     context::Context,
     leader::Freshness,
@@ -15,15 +16,42 @@ use crate::{
     wire::Refusal,
 };
 
+/// What a call that deletes data may also write on a full disk.
+const MAX_DELETION_WRITE_BYTES: usize = 4096;
+
+/// Refuses a call with the `rows` of a timeline that has no room, unless it deletes a cell and writes little.
+fn check_disk_space<'a>(
+    host: &Host,
+    root: TimelineId,
+    rows: impl Iterator<Item = (TimelineId, &'a RowFootprint)>,
+) -> Result<(), Failure> {
+    let (mut timelines, mut has_deletion, mut written_bytes) = (BTreeSet::from([root]), false, 0);
+    for (timeline, row) in rows {
+        timelines.insert(timeline);
+        has_deletion |= row.cells.iter().any(|cell| matches!(cell.write, Write::Put(None)));
+        written_bytes += row.cells.iter().map(|cell| cell.get_written_bytes()).sum::<usize>();
+    }
+    if has_deletion && written_bytes < MAX_DELETION_WRITE_BYTES {
+        return Ok(());
+    }
+    timelines
+        .into_iter()
+        .try_for_each(|timeline| host.timelines.check_disk_space(host.placement.get_replicas(timeline)))
+}
+
 impl Executor {
-    pub(super) fn admit_commit(
+    pub(super) fn admit_commit<'a>(
         &mut self,
         context: &Context,
         transaction: &mut Transaction,
+        rows: impl Iterator<Item = (TimelineId, &'a RowFootprint)>,
         written_bytes: usize,
     ) -> Result<(), Failure> {
         if transaction.as_call_mut().is_some_and(|call| std::mem::take(&mut call.is_confirming_limit)) {
             transaction.check_deadline(context.host)?;
+        }
+        if context.host.timelines.has_full_disks() && transaction.as_call().is_some() {
+            check_disk_space(context.host, transaction.get_root(), rows)?;
         }
         self.acquire_commit_bytes(&context.services.settings.memory, transaction, written_bytes)
     }

@@ -231,7 +231,8 @@ impl Executor {
                     return self.handle_execution(context, transaction, Execution::OverBudget, workspace, freshness);
                 }
                 let commit_bytes = written_bytes + workspace.get_key_byte_count();
-                if let Err(failure) = self.admit_commit(context, &mut transaction, commit_bytes) {
+                let rows = workspace.iter_row_footprints().map(|(address, row)| (address.timeline, row));
+                if let Err(failure) = self.admit_commit(context, &mut transaction, rows, commit_bytes) {
                     return self.refuse(context, transaction, failure);
                 }
                 self.submit(context, transaction, Completion { verdict: Ok(result), workspace, freshness });

@@ -9,6 +9,7 @@ use serde_json::{Value, json};
 const MAXIMUM_FIELDS: &[&str] = &[
     "cut_link_count",
     "degraded",
+    "disk_pressure",
     "map_version",
     "member_count",
     "moving_timeline_count",

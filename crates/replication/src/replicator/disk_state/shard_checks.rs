@@ -40,6 +40,12 @@ pub struct ShardChecks {
     waiting_requests: BTreeMap<NodeId, u64>,
 }
 
+impl ShardChecks {
+    pub fn count_shards(&self) -> usize {
+        self.other_shards.len() + 1
+    }
+}
+
 impl Replicator {
     /// Names the number of shards that this process runs. Call it before the first input.
     pub fn set_shard_count(&mut self, shard_count: u8) {

@@ -3,6 +3,7 @@
 //! The stream holds the rows of the sender's state store, and the later writes to the rows that it has already carried.
 //! So the sender keeps neither old tables nor old entries for it, however long it takes. See `journal/decisions/replication/snapshots.md`.
 
+mod backpressure;
 mod recipient;
 mod sender;
 mod source;
@@ -20,6 +21,7 @@ pub(crate) fn get_full_range() -> KeyRange {
 #[derive(Default)]
 pub(super) struct Snapshots {
     pub outgoing: sender::OutgoingSessions,
+    pub backpressure: backpressure::Backpressure,
     pub incoming: recipient::IncomingSessions,
 }
 
@@ -27,5 +29,6 @@ impl Replicator {
     pub(super) fn tick_snapshots(&mut self) {
         self.snapshots.incoming.expire_sessions();
         self.tick_outgoing_sessions();
+        self.tick_backpressure();
     }
 }

@@ -6,7 +6,7 @@ use lsm_tree::{AnyTree, Slice};
 use vatline_model::{Row, RowUpdate};
 
 use super::{damage::convert_error, keys, view::View, write_back::WriteBack};
-use crate::{Checkpoint, FoldedRow, RowReader, SortedRows, StorageError};
+use crate::{Checkpoint, FoldedRow, RowReader, SortedRows, StateReader, StorageError};
 
 /// Writes and syncs the tables, and then adds them all to `tree` with one atomic and durable change of its manifest.
 /// `stored` is the state that `sorted_rows` and then `checkpoint` change.
@@ -20,7 +20,12 @@ pub(super) fn ingest_checkpoint(
     let wrap_error = |error| convert_error("write a checkpoint to", directory)(error);
     let mut write_back = WriteBack::new(directory);
     let mut ingestion = tree.ingestion().map_err(wrap_error)?;
-    ingestion.write(keys::LOG_START, checkpoint.log_start.0.to_le_bytes()).map_err(wrap_error)?;
+    let mut sorted_rows = sorted_rows.peekable();
+    // Without the first key, the sorted chunks of snapshots overlap neither each other nor the earlier tables.
+    let has_only_rows = checkpoint.node_metadata.is_none() && sorted_rows.peek().is_some();
+    if !has_only_rows || checkpoint.log_start != stored.get_log_start()? {
+        ingestion.write(keys::LOG_START, checkpoint.log_start.0.to_le_bytes()).map_err(wrap_error)?;
+    }
     if let Some(metadata) = &checkpoint.node_metadata {
         ingestion.write(keys::NODE_METADATA, &metadata[..]).map_err(wrap_error)?;
     }
@@ -42,7 +47,7 @@ pub(super) fn ingest_checkpoint(
     let later_rows = checkpoint.rows.iter_mut().map(|(timeline, key, update)| {
         (*timeline, &**key, FoldedRow::Decoded(std::mem::replace(update, RowUpdate::Put(Row::default()))))
     });
-    let (mut sorted_rows, mut later_rows) = (sorted_rows.peekable(), later_rows.peekable());
+    let mut later_rows = later_rows.peekable();
     loop {
         let is_first = |row: &(_, &[u8], _)| later_rows.peek().is_none_or(|later| (row.0, row.1) <= (later.0, later.1));
         let Some((timeline, row_key, mut row)) = sorted_rows.next_if(is_first).or_else(|| later_rows.next()) else {

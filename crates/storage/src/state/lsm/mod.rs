@@ -11,6 +11,7 @@ mod deletion;
 mod disk_waits;
 mod ingestion;
 mod keys;
+mod space;
 mod spans;
 mod tables;
 mod view;
@@ -39,10 +40,10 @@ use vatline_model::{Key, KeyRange, Row, TimelineId};
 
 pub(crate) use self::tables::list_unknown_files;
 use self::{
-    damage::convert_error, deletion::HeldTables, disk_waits::DiskWaits, tables::CacheOnlyTables, view::View,
-    write_back::ThrottleFactory,
+    damage::convert_error, deletion::HeldTables, disk_waits::DiskWaits, space::CompactionOutput,
+    tables::CacheOnlyTables, view::View, write_back::ThrottleFactory,
 };
-use crate::{Checkpoint, LogSequence, RowReader, SortedRows, StateReader, StateStore, StorageError, files};
+use crate::{Checkpoint, LogSequence, RowReader, SortedRows, StateReader, StateStore, StorageError, StoreSpace, files};
 
 const DATA_BLOCK_BYTES: u32 = 2048;
 /// The number of uncompacted checkpoints that starts a compaction. The library's own threshold counts tables, of which
@@ -50,6 +51,11 @@ const DATA_BLOCK_BYTES: u32 = 2048;
 const COMPACTION_RUN_COUNT: usize = 6;
 /// This many uncompacted deletions also start one, because scans pass over them until it has discarded them.
 const COMPACTION_TOMBSTONE_COUNT: u64 = 100_000;
+/// So do this many uncompacted bytes. Disjoint checkpoints share a run, however many they are.
+const COMPACTION_BYTES: u64 = 512 << 20;
+/// From these on, [`StateStore::is_compaction_behind`] holds.
+const BACKLOG_RUN_COUNT: usize = 8;
+const BACKLOG_BYTES: u64 = 3 * COMPACTION_BYTES;
 /// From this many uncompacted checkpoints on, compaction runs at full speed.
 const URGENT_RUN_COUNT: usize = 10;
 /// With this many uncompacted checkpoints, the next waits for compaction, because each one slows reads.
@@ -81,6 +87,7 @@ struct SharedTree {
     /// Serializes compactions.
     compaction_lock: Mutex<()>,
     is_compaction_urgent: Arc<AtomicBool>,
+    compaction_output: Arc<CompactionOutput>,
     /// The error of a background compaction, until a checkpoint reports it.
     compaction_error: Mutex<Option<StorageError>>,
 }
@@ -88,7 +95,7 @@ struct SharedTree {
 impl LsmStore {
     /// Durably creates an empty store in the new directory `directory`.
     pub(crate) fn create(directory: &Path) -> Result<(), StorageError> {
-        open_tree(directory, 0, Arc::default()).map(drop).map_err(convert_error("create", directory))
+        open_tree(directory, 0, Arc::default(), Arc::default()).map(drop).map_err(convert_error("create", directory))
     }
 
     pub(crate) fn open(directory: &Path, cache_bytes: u64, directory_lock: File) -> Result<Self, StorageError> {
@@ -97,7 +104,8 @@ impl LsmStore {
         // If only the process crashed, its last checkpoint is readable but may not be durable.
         files::sync_directory(directory)?;
         let is_compaction_urgent = Arc::<AtomicBool>::default();
-        let tree = open_tree(directory, cache_bytes, is_compaction_urgent.clone())
+        let compaction_output = Arc::<CompactionOutput>::default();
+        let tree = open_tree(directory, cache_bytes, is_compaction_urgent.clone(), compaction_output.clone())
             .map_err(convert_error("open", directory))?;
         let directory: Arc<Path> = directory.into();
         let mut handles =
@@ -111,6 +119,7 @@ impl LsmStore {
             publication_lock: Mutex::new(handles),
             compaction_lock: Mutex::default(),
             is_compaction_urgent,
+            compaction_output,
             compaction_error: Mutex::default(),
         });
 
@@ -135,7 +144,12 @@ impl LsmStore {
     }
 }
 
-fn open_tree(directory: &Path, cache_bytes: u64, is_urgent: Arc<AtomicBool>) -> lsm_tree::Result<AnyTree> {
+fn open_tree(
+    directory: &Path,
+    cache_bytes: u64,
+    is_urgent: Arc<AtomicBool>,
+    output: Arc<CompactionOutput>,
+) -> lsm_tree::Result<AnyTree> {
     let sequence_counter = SequenceNumberCounter::default();
     let tree = Config::new(directory, sequence_counter.clone(), SequenceNumberCounter::default())
         .use_cache(Arc::new(Cache::with_capacity_bytes(cache_bytes)))
@@ -144,7 +158,11 @@ fn open_tree(directory: &Path, cache_bytes: u64, is_urgent: Arc<AtomicBool>) -> 
         // An unpartitioned index or filter can exceed a shard of the cache, and is then read again for every lookup.
         .index_block_partitioning_policy(PartitioningPolicy::all(true))
         .filter_block_partitioning_policy(PartitioningPolicy::all(true))
-        .with_compaction_filter_factory(Some(Arc::new(ThrottleFactory { directory: directory.to_owned(), is_urgent })))
+        .with_compaction_filter_factory(Some(Arc::new(ThrottleFactory {
+            directory: directory.to_owned(),
+            is_urgent,
+            output,
+        })))
         .open()?;
     sequence_counter.set(tree.get_highest_persisted_seqno().map_or(1, |highest| highest + 1));
     Ok(tree)
@@ -175,6 +193,8 @@ impl SharedTree {
     fn compact_tables(&self) -> Result<(), StorageError> {
         let _guard = self.compaction_lock.lock().expect(NOT_POISONED);
         loop {
+            let sizes = self.lock_view().get_sizes();
+            let Some(_permit) = space::acquire_compaction_permit(&self.directory, sizes) else { return Ok(()) };
             let version_id = tables::get_version_id(&self.tree);
             let held_tables = HeldTables::open(&self.directory)
                 .map_err(StorageError::wrap_io("list the tables of", &self.directory))?;
@@ -187,6 +207,7 @@ impl SharedTree {
             self.publish_view()?;
             (held_tables.free_deleted_tables(&self.is_compaction_urgent))
                 .map_err(StorageError::wrap_io("free a replaced table of", &self.directory))?;
+            self.compaction_output.clear();
         }
     }
 }
@@ -202,6 +223,21 @@ impl StateStore for LsmStore {
 
     fn estimate_seek_bytes(&self) -> usize {
         self.shared.lock_view().get_seek_bytes()
+    }
+
+    fn measure_space(&self) -> Option<StoreSpace> {
+        let sizes = self.shared.lock_view().get_sizes();
+        space::measure_space(&self.shared.directory, sizes)
+    }
+
+    fn is_compaction_behind(&self) -> bool {
+        let sizes = self.shared.lock_view().get_sizes();
+        let is_behind = sizes.uncompacted_run_count >= BACKLOG_RUN_COUNT || sizes.uncompacted_bytes >= BACKLOG_BYTES;
+        if is_behind && let Some((sender, _)) = &self.compaction_thread {
+            // The last compaction can have lacked room, or have been that of an earlier process.
+            let _ = sender.try_send(());
+        }
+        is_behind
     }
 
     fn apply_checkpoint(&self, checkpoint: Checkpoint) -> Result<(), StorageError> {
@@ -223,8 +259,12 @@ impl StateStore for LsmStore {
         let stored = self.shared.lock_view().clone();
         ingestion::ingest_checkpoint(&shared.tree, &shared.directory, &stored, rows, checkpoint)?;
         shared.publish_view()?;
-        shared.is_compaction_urgent.store(shared.tree.l0_run_count() >= URGENT_RUN_COUNT, Ordering::Relaxed);
-        if (shared.tree.l0_run_count() >= COMPACTION_RUN_COUNT || shared.has_many_tombstones())
+        let uncompacted_bytes = shared.lock_view().get_sizes().uncompacted_bytes;
+        let is_urgent = shared.tree.l0_run_count() >= URGENT_RUN_COUNT || uncompacted_bytes >= 2 * COMPACTION_BYTES;
+        shared.is_compaction_urgent.store(is_urgent, Ordering::Relaxed);
+        if (shared.tree.l0_run_count() >= COMPACTION_RUN_COUNT
+            || uncompacted_bytes >= COMPACTION_BYTES
+            || shared.has_many_tombstones())
             && let Some((sender, _)) = &self.compaction_thread
         {
             // A failure means that a request is pending, or that the thread has left an error for the next checkpoint.

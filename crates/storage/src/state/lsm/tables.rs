@@ -16,7 +16,10 @@ use lsm_tree::{
 };
 use vatline_model::Key;
 
-use super::spans::{MIN_LARGE_ROW_BYTES, Spans};
+use super::{
+    space::TableSizes,
+    spans::{MIN_LARGE_ROW_BYTES, Spans},
+};
 use crate::{StorageError, files};
 
 /// The tables of the tree at one moment. Their files exist for as long as it does.
@@ -30,6 +33,7 @@ pub(super) struct TableSet {
     spans: Arc<[Option<Spans>]>,
     /// The sum of the mean block sizes of all runs. A scan reads a block of each, and a block holds whole rows.
     pub(super) seek_bytes: usize,
+    pub(super) sizes: TableSizes,
 }
 
 /// A second handle of each table, which shares the block cache and cannot read the file.
@@ -62,7 +66,7 @@ impl CacheOnlyTables {
         let runs = set.runs.iter().map(|run| run.iter().map(&mut convert_table).collect());
         let runs = runs.collect::<lsm_tree::Result<_>>()?;
         self.removed_ids.extend(previous.into_keys());
-        Ok(TableSet { runs, spans: set.spans.clone(), seek_bytes: set.seek_bytes })
+        Ok(TableSet { runs, spans: set.spans.clone(), seek_bytes: set.seek_bytes, sizes: set.sizes })
     }
 
     fn open_table(&self, tree: &AnyTree, table: &Table) -> lsm_tree::Result<Table> {
@@ -93,7 +97,11 @@ impl TableSet {
         });
         let may_have_large_row = |table: &Table| table.metadata.file_size >= MIN_LARGE_ROW_BYTES as u64;
         let spans = runs.iter().map(|run| run.iter().any(may_have_large_row).then(Spans::default)).collect();
-        Self { seek_bytes: block_sizes.sum::<u64>() as usize, spans, runs }
+        let uncompacted_run_count = version.l0().run_count();
+        let sum_bytes = |runs: &[Vec<Table>]| runs.iter().flatten().map(|table| table.metadata.file_size).sum();
+        let (total_bytes, uncompacted_bytes) = (sum_bytes(&runs), sum_bytes(&runs[..uncompacted_run_count]));
+        let sizes = TableSizes { total_bytes, uncompacted_bytes, uncompacted_run_count };
+        Self { seek_bytes: block_sizes.sum::<u64>() as usize, sizes, spans, runs }
     }
 
     /// Lets later scans near `range` avoid the blocks of the large rows that follow it.

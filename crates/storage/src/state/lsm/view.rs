@@ -49,6 +49,10 @@ impl View {
         self.tables.seek_bytes
     }
 
+    pub(super) fn get_sizes(&self) -> super::space::TableSizes {
+        self.tables.sizes
+    }
+
     fn get_value(&self, key: &[u8]) -> Result<Option<Slice>, StorageError> {
         self.tables.get_value(key).map_err(convert_error("read", &self.directory))
     }

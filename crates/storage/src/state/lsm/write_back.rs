@@ -18,7 +18,7 @@ use std::{
 
 use lsm_tree::compaction::{CompactionFilter, Factory, ItemAccessor, Verdict, filter::Context};
 
-use super::tables;
+use super::{space::CompactionOutput, tables};
 
 const SYNC_INTERVAL_BYTES: usize = 2 << 20;
 /// One ingestion and one compaction can run at the same time.
@@ -57,21 +57,27 @@ pub(super) struct ThrottleFactory {
     pub directory: PathBuf,
     /// Set while checkpoints outpace compaction, and when the store closes.
     pub is_urgent: Arc<AtomicBool>,
+    pub output: Arc<CompactionOutput>,
 }
 
 /// A filter is the only hook into a running compaction. This one keeps every entry.
 struct CompactionThrottle {
     write_back: WriteBack,
     is_urgent: Arc<AtomicBool>,
+    output: Arc<CompactionOutput>,
     resumed_at: Instant,
 }
 
 impl CompactionFilter for CompactionThrottle {
     fn filter_item(&mut self, item: ItemAccessor<'_>, _: &Context) -> lsm_tree::Result<Verdict> {
-        if self.write_back.add_bytes(item.key().len() + item.value()?.len())? && !self.is_urgent.load(Ordering::Relaxed)
-        {
-            crate::pause_after_work(self.resumed_at.elapsed());
-            self.resumed_at = Instant::now();
+        let unsynced_bytes = self.write_back.unsynced_bytes;
+        let byte_count = item.key().len() + item.value()?.len();
+        if self.write_back.add_bytes(byte_count)? {
+            self.output.add_bytes((unsynced_bytes + byte_count) as u64);
+            if !self.is_urgent.load(Ordering::Relaxed) {
+                crate::pause_after_work(self.resumed_at.elapsed());
+                self.resumed_at = Instant::now();
+            }
         }
         Ok(Verdict::Keep)
     }
@@ -84,6 +90,6 @@ impl Factory for ThrottleFactory {
 
     fn make_filter(&self, _: &Context) -> Box<dyn CompactionFilter> {
         let (write_back, is_urgent) = (WriteBack::new(&self.directory), self.is_urgent.clone());
-        Box::new(CompactionThrottle { write_back, is_urgent, resumed_at: Instant::now() })
+        Box::new(CompactionThrottle { write_back, is_urgent, output: self.output.clone(), resumed_at: Instant::now() })
     }
 }
