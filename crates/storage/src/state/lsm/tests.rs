@@ -83,3 +83,31 @@ fn scans_before_a_large_row_stop_reading_its_block() {
         assert_eq!(store.cached_reader.scan_rows(TIMELINE, &scan).unwrap(), expected, "round={round}");
     }
 }
+
+#[test]
+fn ascending_checkpoints_of_rows_alone_share_a_run_and_survive_a_restart() {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("state");
+    LsmStore::create(&path).unwrap();
+    let open_store = || LsmStore::open(&path, 1 << 20, tempfile::tempfile().unwrap()).unwrap();
+    let (store, log_start) = (open_store(), LogSequence(7));
+    store.apply_checkpoint(Checkpoint::new(log_start)).unwrap();
+    let write_row = |key: u8, value: u8| {
+        let (key, row) = ([key], Row::from_value(&[value]).to_bytes());
+        let mut rows = [(TIMELINE, &key[..], crate::FoldedRow::Encoded(&row))].into_iter();
+        store.apply_checkpoint_after_rows(&mut rows, Checkpoint::new(log_start)).unwrap();
+    };
+    (0..20).for_each(|key| write_row(key, 1));
+    assert_eq!(store.shared.tree.l0_run_count(), 1);
+    [(3, 2), (30, 1), (3, 3), (4, 2)].into_iter().for_each(|(key, value)| write_row(key, value));
+    drop(store);
+    let store = open_store();
+    assert_eq!(store.get_log_start().unwrap(), log_start);
+    for (key, value) in [(2, 1), (3, 3), (4, 2), (30, 1)] {
+        assert_eq!(store.get_row(TIMELINE, &Key::from(&[key][..])).unwrap(), Row::from_value(&[value]), "key={key}");
+    }
+    let space = store.measure_space().unwrap();
+    assert!(
+        space.stored_bytes > 0 && space.compaction_bytes == space.stored_bytes && space.free_bytes <= space.total_bytes
+    );
+}
