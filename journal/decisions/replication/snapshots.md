@@ -59,3 +59,22 @@ Each node had an `RLIMIT_DATA` of 1 GiB, which counts its private writable mappi
 
 None of these limits depends on the size of the state, but they add up to more than 1 GiB, and no setting lowers them all. One budget
 for a node's memory would be the next step.
+
+## At the speed of the disk
+
+A vat of 1.6 GB was repaired at 14 MB/s, on a disk of 1,300. A drain at 80% load left 139,769 requests unanswered, after its recipients' checkpoints had stalled. During a bulk load, a snapshot started again 19 times.
+
+| Cause | Change |
+|---|---|
+| A fixed rate of 32 MiB/s was too low without load, and far too high for small vats under load | The [adaptive rate](returning-zone.md), up to 1 GiB/s. A vat also counts as 16 KiB, for its election and changes of membership. 8 MiB are in flight to one node |
+| Each job wrote the start of the log, the store's first key, so its table overlapped all others, and every sixth job rewrote them | A job with only rows omits that key. Ascending chunks then share one run. 512 MiB of them start a compaction |
+| The recipient decoded and copied each row | It passes the received bytes to the store, as it does for entries |
+| Snapshot jobs raised the store to 12 runs, at which the log's checkpoints wait for compaction, and callers with them | They wait from 8 runs on. A sender repeats a last chunk less often meanwhile |
+| A recipient that stores less than the timeline writes can never finish | After one restart, the writers wait whenever it lacks a quarter of the kept entries, unless it has stalled for 2 s |
+
+Together, an erased node got a vat of 1.09 GB in 4.4 s including its start, which is 250 MB/s, and wrote 1.10 GB. That is one run, on 4 shared cores at a load average of 60. The changes were not measured one by one.
+
+The first version of the wait measured the queue of all entries that are kept for followers. Entries reach it only 3 s after their checkpoint, so it came too late; it now counts what that follower lacks.
+
+**Not built:** one stream for many vats. Each small vat still takes an election and three changes of membership, so that repair follows the number of vats. Replacing a replica without them needs a new
+rule for the identity of idle replicas. Backups and restores do not use the new rate.

@@ -180,16 +180,15 @@ fn writers_wait_for_a_recipient_that_stores_less_than_they_write_unless_it_stall
     for is_stalled in [false, true] {
         let mut cluster = start_cluster(4, 1, |config| {
             use_slow_snapshots(config);
-            config.snapshot_buffer_bytes = 4_000;
+            config.max_pinned_bytes = 5 * MAX_KEPT_BYTES;
         });
         cluster.run_for(ms(2_000));
         start_move(&mut cluster, 1, &[1, 2, 4]);
         let mut backlog_time = ms(0);
         cluster.run_until(ms(300_000), |cluster| {
-            // The recipient stores one buffer every 500 ms.
-            let is_storing = !is_stalled && cluster.now.as_millis() % 500 < 5;
-            cluster.get_machine(NODE_4).is_checkpoint_stalled =
-                !is_storing && count_installations(cluster, NODE_4) == 0;
+            let is_slow = !is_stalled && count_installations(cluster, NODE_4) == 0;
+            cluster.get_machine(NODE_4).is_paused = is_slow && cluster.now.as_millis() % 500 >= 100;
+            cluster.get_machine(NODE_4).is_checkpoint_stalled = is_stalled;
             let is_backlogged = vatline_model::Timelines::is_backlogged(cluster.get_replicator(NODE_1), TIMELINE);
             backlog_time += ms(is_backlogged.into());
             cluster.step_probability = if is_backlogged { 0.0 } else { 0.3 };

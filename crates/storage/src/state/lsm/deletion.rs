@@ -12,7 +12,7 @@ use std::{
     time::Instant,
 };
 
-use super::tables;
+use super::{space::CompactionOutput, tables};
 
 const STEP_BYTES: u64 = 4 << 20;
 /// The frequent compactions replace the newest tables.
@@ -28,13 +28,21 @@ impl HeldTables {
         Ok(Self(paths.iter().filter_map(|path| File::options().write(true).open(path).ok()).collect()))
     }
 
+    fn count_deleted_bytes(&self) -> io::Result<u64> {
+        let metadata = self.0.iter().map(File::metadata).collect::<io::Result<Vec<_>>>()?;
+        Ok(metadata.iter().filter(|metadata| metadata.nlink() == 0).map(std::fs::Metadata::len).sum())
+    }
+
     /// Frees the files that have no name. The library deletes a table only when its last reader has ended.
-    pub(super) fn free_deleted_tables(&self, is_urgent: &AtomicBool) -> io::Result<()> {
+    pub(super) fn free_deleted_tables(&self, is_urgent: &AtomicBool, output: &CompactionOutput) -> io::Result<()> {
+        // The other tables of the input are free already.
+        output.retain_bytes(self.count_deleted_bytes()?);
         for file in &self.0 {
             let metadata = file.metadata()?;
             let step_count = if metadata.nlink() == 0 { metadata.len().div_ceil(STEP_BYTES) } else { 0 };
             for step in (0..step_count).rev() {
                 let started_at = Instant::now();
+                output.release_bytes(STEP_BYTES);
                 file.set_len(step * STEP_BYTES)?;
                 if !is_urgent.load(Ordering::Relaxed) {
                     crate::pause_after_work(started_at.elapsed());
@@ -63,7 +71,7 @@ mod tests {
         fs::hard_link(&linked, directory.path().join("copy")).unwrap();
         [deleted, linked].iter().for_each(|path| fs::remove_file(path).unwrap());
 
-        held.free_deleted_tables(&AtomicBool::new(false)).unwrap();
+        held.free_deleted_tables(&AtomicBool::new(false), &CompactionOutput::default()).unwrap();
         let lengths: Vec<_> = held.0.iter().map(|file| file.metadata().unwrap().len()).collect();
         assert_eq!(lengths, [table_bytes, 0, table_bytes]);
     }

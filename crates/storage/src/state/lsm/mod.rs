@@ -205,9 +205,8 @@ impl SharedTree {
                 return Ok(());
             }
             self.publish_view()?;
-            (held_tables.free_deleted_tables(&self.is_compaction_urgent))
+            (held_tables.free_deleted_tables(&self.is_compaction_urgent, &self.compaction_output))
                 .map_err(StorageError::wrap_io("free a replaced table of", &self.directory))?;
-            self.compaction_output.clear();
         }
     }
 }

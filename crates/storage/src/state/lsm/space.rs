@@ -18,6 +18,8 @@ use crate::StoreSpace;
 const MAX_LEVEL_INPUT_BYTES: u64 = 1 << 30;
 /// With less than this many times the room for its compaction, a store waits for those of the others.
 const MIN_CONCURRENT_FACTOR: u64 = 8;
+/// A compaction leaves this fraction of its size to the log and the checkpoints that are written meanwhile.
+const CHECKPOINT_ROOM_DIVISOR: u64 = 8;
 
 static TURN: Mutex<()> = Mutex::new(());
 /// What the running compactions have written. It is their reserve in use, and no growth of the data.
@@ -33,7 +35,8 @@ pub(super) struct TableSizes {
 
 impl TableSizes {
     fn estimate_compaction_bytes(self) -> u64 {
-        self.total_bytes.min(self.uncompacted_bytes + MAX_LEVEL_INPUT_BYTES)
+        let input_bytes = self.total_bytes.min(self.uncompacted_bytes + MAX_LEVEL_INPUT_BYTES);
+        input_bytes + input_bytes / CHECKPOINT_ROOM_DIVISOR
     }
 }
 
@@ -47,15 +50,20 @@ impl CompactionOutput {
         OUTPUT_BYTES.fetch_add(byte_count, Ordering::Relaxed);
     }
 
-    /// Follows the deletion of the input.
-    pub fn clear(&self) {
-        OUTPUT_BYTES.fetch_sub(self.0.swap(0, Ordering::Relaxed), Ordering::Relaxed);
+    /// Precedes the deletion of as much of the input. Only the compacting thread calls it.
+    pub fn release_bytes(&self, byte_count: u64) {
+        self.retain_bytes(self.0.load(Ordering::Relaxed).saturating_sub(byte_count));
+    }
+
+    pub fn retain_bytes(&self, max_bytes: u64) {
+        OUTPUT_BYTES
+            .fetch_sub(self.0.fetch_min(max_bytes, Ordering::Relaxed).saturating_sub(max_bytes), Ordering::Relaxed);
     }
 }
 
 impl Drop for CompactionOutput {
     fn drop(&mut self) {
-        self.clear();
+        self.retain_bytes(0);
     }
 }
 

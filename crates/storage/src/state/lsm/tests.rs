@@ -108,6 +108,6 @@ fn ascending_checkpoints_of_rows_alone_share_a_run_and_survive_a_restart() {
     }
     let space = store.measure_space().unwrap();
     assert!(
-        space.stored_bytes > 0 && space.compaction_bytes == space.stored_bytes && space.free_bytes <= space.total_bytes
+        space.stored_bytes > 0 && space.compaction_bytes >= space.stored_bytes && space.free_bytes <= space.total_bytes
     );
 }
