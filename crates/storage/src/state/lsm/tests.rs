@@ -93,7 +93,7 @@ fn ascending_checkpoints_of_rows_alone_share_a_run_and_survive_a_restart() {
     let (store, log_start) = (open_store(), LogSequence(7));
     store.apply_checkpoint(Checkpoint::new(log_start)).unwrap();
     let write_row = |key: u8, value: u8| {
-        let (key, row) = ([key], Row::from_value(&[value]).to_bytes());
+        let (key, row) = ([key], Row::from_value(&[value]).to_bytes().to_vec());
         let mut rows = [(TIMELINE, &key[..], crate::FoldedRow::Encoded(&row))].into_iter();
         store.apply_checkpoint_after_rows(&mut rows, Checkpoint::new(log_start)).unwrap();
     };
