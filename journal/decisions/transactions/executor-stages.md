@@ -20,6 +20,7 @@ A query has its own type in `Kind`, and its own entry and answer in `queries.rs`
 Only a call that has waited for an ordinary fetch skips its deduplication. After any other wait, its id can have an outcome or an attempt in doubt.
 
 **A wrong guess:** that every commit validates the id. A commit in the root alone does not, if its rows are current. A call that fetched, and
-then stayed in its root, would have written a second outcome after an outcome request. So such a call commits with `Freshness::Unknown`.
+then stayed in its root, would have written a second outcome after an outcome request. Nor does a vote in the step of the execution. So the commit stage
+looks at the id of such a call itself, which `outcome_request_during_a_fetch_cancels_the_call` and a mutation check.
 
-The split saves one lookup of the session's row in each purchase, and was not timed alone.
+The split is for the structure, and was not timed alone.

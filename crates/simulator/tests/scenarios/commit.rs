@@ -66,6 +66,28 @@ fn outcome_request_at_any_step_agrees_with_the_call() {
     });
 }
 
+#[test]
+fn outcome_request_during_a_fetch_cancels_the_call() -> TestResult {
+    for is_background in [false, true] {
+        let mut simulation = start_cluster()?;
+        let scan =
+            |start| Step::Scan { timeline: B, start, end: start + 1, limit: 1, is_reverse: false, is_removing: false };
+        let steps =
+            is_background.then_some(Step::ExceedBudget).into_iter().chain((0..4).map(scan)).chain([append(A, 0)]);
+        let count_executions =
+            |simulation: &Simulation| sum_reports(simulation, None, |report| report.executions_total);
+        let initial_count = count_executions(&simulation);
+        let (program, call) = simulation.submit_call(A, steps.collect());
+        assert!(simulation.run_until(TIMEOUT, |simulation| count_executions(simulation) > initial_count)?);
+        let request = simulation.clients.submit_outcome_request(simulation.time(), program);
+        assert_eq!(simulation.wait_for_task(request, TIMEOUT)?, ResponseBody::Outcome { is_committed: false });
+        assert!(matches!(simulation.wait_for_task(call, TIMEOUT)?, ResponseBody::Aborted { .. }));
+        assert_eq!(get_length(&mut simulation, A, 0)?, 0);
+        simulation.verify()?;
+    }
+    Ok(())
+}
+
 /// Covers a prepare, a vote and a lock request that an abort, a recovery or an inquiry has overtaken.
 #[test]
 fn any_frame_can_arrive_after_the_attempt_is_forgotten() {
