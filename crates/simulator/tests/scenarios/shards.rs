@@ -15,6 +15,7 @@ use vatline_simulator::{
     clients::Route,
     cluster::{ClusterOptions, Crash, DataDirectory},
     get_deploy_request,
+    workload::Step,
 };
 
 use crate::support::*;
@@ -193,5 +194,40 @@ fn no_shard_is_ready_while_another_waits_for_its_peers() -> TestResult {
     simulation.cluster.get_machine(host.with_shard(1)).sync_delay = Duration::ZERO;
     simulation.run_for(Duration::from_secs(1))?;
     assert!(is_ready(&simulation));
+    simulation.verify()
+}
+
+#[test]
+fn hot_timeline_gets_a_shard_of_its_own_while_every_call_commits() -> TestResult {
+    const CALLS_PER_SECOND: u32 = 300;
+    let mut options = ClusterOptions { shard_count: 3, ..ClusterOptions::new(4) };
+    options.settings.directory.min_shedding_load = 10;
+    let mut simulation = Simulation::new(1, options);
+    simulation.deploy(u32::MAX)?;
+    let others = Vec::from_iter(simulation.generator.list_all_timelines().into_iter().filter(|&other| other != A));
+    let get_counts = |simulation: &mut Simulation| {
+        let leader = simulation.find_leader(A).unwrap();
+        let report = simulation.cluster.get_report(leader).unwrap().replication;
+        (report.leader_count, report.replica_count)
+    };
+    for _ in 0..60 {
+        let (_, task) = simulation.submit_call(A, vec![Step::CreateVat { replica_count: None }]);
+        expect_commit(&mut simulation, task)?;
+    }
+    wait_for_placement(&mut simulation);
+    let initial_counts = get_counts(&mut simulation);
+    assert!(initial_counts.1 >= 5, "initial_counts={initial_counts:?}");
+    let (mut tasks, mut other_timelines) = (Vec::new(), others.iter().cycle());
+    for second in 0..30 {
+        // Each pair conflicts in `A`, and each second has other objects, whose lists are still short.
+        for _ in 0..CALLS_PER_SECOND / 2 {
+            for &root in other_timelines.by_ref().take(2) {
+                tasks.push(simulation.submit_call(root, vec![append(root, second), append(A, second)]).1);
+            }
+            simulation.run_for(Duration::from_secs(2) / CALLS_PER_SECOND)?;
+        }
+    }
+    assert_eq!(get_counts(&mut simulation), (1, 1));
+    tasks.into_iter().try_for_each(|task| expect_commit(&mut simulation, task))?;
     simulation.verify()
 }
