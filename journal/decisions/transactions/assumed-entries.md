@@ -21,4 +21,11 @@ Only the size depends on an assumption. Reading it first verifies them, so that 
 
 ## Result
 
-`tests/scenarios/fetch_rounds.rs` bounds it: one entry in each of 30 remote maps takes at most 4 executions, and 5,000 entries of one map, half of them existing, take under 500 trips instead of 10,000.
+One run of each on 3 local nodes of a busy machine:
+
+| | 0.5.0 | Now |
+|---|---|---|
+| One entry in each of 40 payees' maps | 9 executions and a background job; 10.9 ms | 3.1 executions; 10.2 ms |
+| 20,000 new entries of one map | 20,002 rounds | Under 1 s |
+
+`tests/scenarios/fetch_rounds.rs` bounds the trips of both, also for existing entries.
