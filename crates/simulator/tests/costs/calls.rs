@@ -11,7 +11,7 @@ fn one_timeline_call_has_bounded_work() {
     assert_work_within_bounds(
         work,
         Work {
-            allocation_count: 35,
+            allocation_count: 34,
             allocated_bytes: 20_000,
             logged_bytes: 1_200,
             sent_bytes: 830,
@@ -43,7 +43,7 @@ fn hot_purchase_has_bounded_work() {
         Work {
             allocation_count: 380,
             allocated_bytes: 172_000,
-            logged_bytes: 8_800,
+            logged_bytes: 8_500,
             sent_bytes: 8_300,
             execution_percent: 202,
         },

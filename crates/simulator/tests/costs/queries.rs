@@ -17,7 +17,7 @@ fn query_has_bounded_work() {
         work,
         Work {
             allocation_count: 205,
-            allocated_bytes: 50_000,
+            allocated_bytes: 42_000,
             logged_bytes: 135,
             sent_bytes: 1_330,
             execution_percent: 200,
