@@ -281,8 +281,7 @@ impl<'a> TurnBuilder<'a> {
 
     /// Returns at most `max_bytes` of text from `start` on. It converts no line before `start`.
     pub fn build_part(&self, start: TextPosition, max_bytes: usize, cache: &LineCache) -> TurnPart {
-        let get_key = |line_index| (format!("{}{:?}", self.turn.digest, self.classes), line_index);
-        let mut cached_line = cache.take_line(&get_key(start.line_index));
+        let mut cached_line = cache.take_line(&self.get_line_key(start.line_index));
         let mut text = String::new();
         for line_index in start.line_index..=self.changes.len() {
             let line = cached_line.take().unwrap_or_else(|| self.build_line(line_index));
@@ -290,11 +289,15 @@ impl<'a> TurnBuilder<'a> {
             let byte_offset = line.floor_char_boundary(offset + max_bytes - text.len());
             text.push_str(&line[offset..byte_offset]);
             if byte_offset < line.len() {
-                cache.store_line(get_key(line_index), line);
+                cache.store_line(self.get_line_key(line_index), line);
                 return TurnPart { text, next: Some(TextPosition { line_index, byte_offset }) };
             }
         }
         TurnPart { text, next: None }
+    }
+
+    pub(crate) fn get_line_key(&self, line_index: usize) -> (String, usize) {
+        (format!("{}{:?}", self.turn.digest, self.classes), line_index)
     }
 
     fn build_line(&self, line_index: usize) -> String {

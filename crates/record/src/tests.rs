@@ -314,7 +314,7 @@ fn the_parts_of_a_turn_convert_its_arguments_once() {
     let builders = Vec::from_iter(run.iter_turns().map(|turn| description::describe_turn(&turn, &class_names)));
     let next = builders[0].build_part(Default::default(), 4, &cache).next.unwrap();
     // Another conversion would undo this change of case.
-    let key = (builders[0].build_turn(usize::MAX).unwrap().0.digest, 0);
+    let key = builders[0].get_line_key(0);
     let expected = cache.take_line(&key).unwrap().to_uppercase();
     cache.store_line(key.clone(), expected.clone());
     assert!(builders[1].build_part(next, 9000, &cache).text.contains("key-2"));
