@@ -51,3 +51,9 @@ other shards of its host take its followers.
 check start behind it. Scans of other timelines merge lazily, and their index has no deleted rows.
 
 **Confirmations come early** once 3 MiB are retained. The first guess was wrong at 14,400/s, but a node's failure loses the reports of half a second, which stayed for 8 to 13 s.
+
+## Result
+
+On 12 machines, with these and the other changes of this release, the mix committed all of 300,000 calls/s, with 7,134 hot purchases/s and the busiest shard at 0.57 cores. At 200,000/s
+a batch had 12.5 members instead of 7 to 8, and a hot purchase took 56 / 117 ms instead of 110 / 791. Each is one run. The 36 machines were not repeated for this entry.
+The [cost per call](sequencer-cost.md) is the next limit.
