@@ -60,3 +60,7 @@ on an overloaded machine). The effect of the merged reports was within the noise
 Only parallel execution can reach the goal. The sequencer would run just the calls of hot objects, about 1 µs each, and give their results to other shards, which execute the
 rest. It would then validate those executions in order. A call that aborts after its hot call invalidates all later predictions, so this needs the positions of
 `stream/sequencing/positions.rs`, and a model of its own.
+
+Far beyond the capacity, the committed rate still falls. Three nodes and the generator shared five cores of an overloaded machine, in two runs of `bench hot-object` each. Of 25,000 offered
+sales/s, release 0.5.0 committed 13,200 and 16,700, and this one 19,300 and 18,000. Of 50,000, they committed 8,600 and 13,000, and 10,000 and 11,400. The generator's retries take
+some of those cores, so the cause is not established.
