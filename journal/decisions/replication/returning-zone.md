@@ -32,3 +32,13 @@ up to 2.5 s apart. Under load each timeline then returns at its own phase of a p
 After the return the slowest purchase took 214 ms, and no call was refused. The catch-up took 4 s, and the leaderships 8 s more.
 
 **A wrong test.** With six processes on four shared cores the return still cost 7.8 s. There the returning nodes take the others' cores, which no leader can pace.
+
+## On 12 machines
+
+At 150,000/s a zone was cut off twice for 15 s. The slowest purchase took 2.17 and 2.13 s at the losses. At the returns it took 0.46 and 0.57 s, apart from one purchase of 1.89 s.
+Every call was answered, none with `timeline_unavailable`.
+
+- A returning node reported `cut_links`, because one of its links was dialed later than the others. Cut links now do not count for 3 s after a suspicion ends. That has not been measured there again.
+- The slowest calls waited 1.85 s for votes, which is the attempt's timeout. The cause is unknown. One hypothesis: a follower forwards the prepare to the failed leader and then wins the election,
+  so that the route looks intact. A patch that counted a route as broken after any failover of its timeline was dropped, because the simulator showed no gain. With a paused zone of 12 nodes,
+  the slowest purchase of 32 seeds took 0.92 to 2.09 s without it and 0.94 to 2.53 s with it. A scenario that aimed at that order of events took at most 1.02 s either way, so it did not reproduce the wait.

@@ -76,5 +76,8 @@ Together, an erased node got a vat of 1.09 GB in 4.4 s including its start, whic
 
 The first version of the wait measured the queue of all entries that are kept for followers. Entries reach it only 3 s after their checkpoint, so it came too late; it now counts what that follower lacks.
 
+A drain of one of 4 local nodes at 17,000/s moved 2,942 of 4,269 replicas in 50 s. The purchases' p99 per second had a median of 86 ms and a maximum of 156 ms, against 57 and 102 ms before the drain.
+No call was unanswered and no node was degraded. That is one run, in which the load generator shared a core with the drained node.
+
 **Not built:** one stream for many vats. Each small vat still takes an election and three changes of membership, so that repair follows the number of vats. Replacing a replica without them needs a new
 rule for the identity of idle replicas. Backups and restores do not use the new rate.

@@ -10,6 +10,8 @@ use crate::degradation::{Scores, is_outlier};
 
 /// A sync with more bytes before it measures the load, not the disk's latency.
 const MAX_SAMPLED_SYNC_BYTES: usize = 256 << 10;
+/// After a partition, the links are dialed again within this time. Those that are late need detours, and are not cut.
+const MAX_RECONNECTION_SPREAD: Duration = Duration::from_secs(3);
 const MAX_TRANSFERS_PER_TICK: usize = 256;
 /// In a tick, a slow node transfers this fraction of its usual leaderships, a third of its replicas, or the minimum.
 const SLOW_STEP_DIVISOR: usize = 16;
@@ -85,6 +87,9 @@ impl Replicator {
             measurements.checkpoint_wait_time += context.config.tick_interval;
         }
         let elapsed_seconds = (context.config.tick_interval + stall_time).as_secs_f64();
+        let (peers, since) = (&context.peers, context.now.saturating_sub(MAX_RECONNECTION_SPREAD));
+        let is_reconnecting =
+            peers.iter().any(|(node, _)| !peers.is_suspected(node) && peers.detector.was_suspected_since(node, since));
         let sample = Scores {
             // The lower median, so that one slow peer of two does not count.
             round_trip: round_trips.get(round_trips.len().saturating_sub(1) / 2).copied().unwrap_or_default(),
@@ -95,7 +100,7 @@ impl Replicator {
             checkpoint_wait_time: measurements.checkpoint_wait_time,
             stall_time,
             processor: measurements.processor,
-            cut_link_count: measurements.cut_link_count,
+            cut_link_count: if is_reconnecting { 0 } else { measurements.cut_link_count },
             commit_latency: context.followers.take_mean_latency(),
             operation_rate: (new_count as f64 / elapsed_seconds) as u64,
         };
