@@ -22,6 +22,7 @@ assert_output '{name: data, mountPath: /var/lib/vatline} - {name: witness, mount
 assert_output '- metadata: name: data spec:'
 assert_output '- metadata: name: witness spec:'
 assert_output 'copy-config, /data/config, /witness]'
+assert_output 'name: VATLINE_MAX_CORES valueFrom: {resourceFieldRef: {resource: requests.cpu}}'
 anti_affinity='podAntiAffinity: requiredDuringSchedulingIgnoredDuringExecution: - topologyKey:'
 assert_output "$anti_affinity topology.kubernetes.io/zone"
 assert_output 'nodeCount=4 exceeds domainCount=3' --set nodeCount=4

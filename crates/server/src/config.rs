@@ -40,6 +40,8 @@ pub struct Config {
     pub memory_limit_bytes: Option<usize>,
     /// See [`Self::detect_shard_count`].
     pub shard_count: Option<u8>,
+    /// The most cores that the default of `shard_count` counts on, such as a container's CPU request. `None` and 0 are no limit.
+    pub max_core_count: Option<usize>,
     pub security: SecurityConfig,
     pub http: HttpConfig,
     #[serde(default)]
@@ -337,7 +339,7 @@ impl Config {
     }
 
     /// Returns the number of members on this machine, including this one.
-    pub fn count_local_nodes(&self) -> usize {
+    pub(crate) fn count_local_nodes(&self) -> usize {
         let is_loopback = |address: &Address| address.get_default_listen_address().ip().is_loopback();
         let is_local = |address: Address| address.host() == self.address.host() || is_loopback(&address);
         // The start reports an unreadable file.

@@ -26,7 +26,8 @@ use crate::{
 };
 
 const LISTEN_BACKLOG: i32 = 4096;
-const MAX_HTTP_THREAD_COUNT: usize = 2;
+/// A call takes about as much CPU time in the gateway as in the shards, so a node with more shards has a thread for each.
+const MIN_HTTP_THREAD_COUNT: usize = 2;
 
 /// Creates an engine on the calling thread. The engine passes its console output to the sink.
 pub type EngineFactory = Arc<dyn Fn(Lane, ConsoleSink, &MemoryBudget) -> Box<dyn Engine> + Send + Sync>;
@@ -116,7 +117,10 @@ impl Server {
         let http_listen_address =
             config.http.listen_address.unwrap_or_else(|| config.http.address.resolve_listen_address());
         let (node_socket, http_socket) = (bind_socket(node_listen_address)?, bind_socket(http_listen_address)?);
-        let http_thread_count = thread::available_parallelism().map_or(1, usize::from).min(MAX_HTTP_THREAD_COUNT);
+        let shard_count = config.detect_shard_count();
+        config.shard_count = Some(shard_count);
+        let core_count = thread::available_parallelism().map_or(1, usize::from);
+        let http_thread_count = MIN_HTTP_THREAD_COUNT.max(shard_count.into()).min(core_count);
         let (console, memory) = (ConsoleLog::new(), options.memory.clone());
 
         // The engine, and so the node, cannot move between threads.

@@ -22,11 +22,24 @@ impl Config {
     /// Returns `shard_count`, or if that is unset or 0, this node's share of the cores that its affinity and its control group allow.
     pub fn detect_shard_count(&self) -> u8 {
         self.shard_count.filter(|&count| count > 0).unwrap_or_else(|| {
-            let core_count = thread::available_parallelism().map_or(1, usize::from);
             let local_node_count = self.count_local_nodes();
+            let core_count = thread::available_parallelism().map_or(1, usize::from);
+            let core_count = self
+                .get_core_limit()
+                .map_or(core_count, |limit| core_count.min(limit.saturating_mul(local_node_count)));
             let count = compute_machine_count(core_count, local_node_count, self.get_memory_limit_bytes());
             self.limit_increase(count, local_node_count)
         })
+    }
+
+    /// Returns true if no other node or container is known to use the cores that this process may run on.
+    pub fn has_own_machine(&self) -> bool {
+        let core_count = thread::available_parallelism().map_or(1, usize::from);
+        self.count_local_nodes() == 1 && self.get_core_limit().is_none_or(|limit| limit >= core_count)
+    }
+
+    fn get_core_limit(&self) -> Option<usize> {
+        self.max_core_count.filter(|&count| count > 0)
     }
 
     /// Returns the stored count if `count` is higher, and the disk lacks space for the copies that the moves would make.
@@ -110,17 +123,33 @@ mod tests {
         }
     }
 
-    #[test]
-    fn count_rises_only_if_the_disk_has_space_for_a_copy() {
+    fn create_config() -> (tempfile::TempDir, Config) {
         let path = tempfile::tempdir().unwrap();
         let plan = NodePlan::new(NodeId(1), "127.0.0.1", 7400, "").unwrap();
         let directory = ClusterDirectory::create(path.path(), &[plan], None).unwrap();
         let config = Config::load(&directory.get_config_path(NodeId(1))).unwrap();
+        (path, config)
+    }
+
+    #[test]
+    fn count_rises_only_if_the_disk_has_space_for_a_copy() {
+        let (_directory, config) = create_config();
         assert_eq!(config.limit_increase(6, 1), 6);
         fs::create_dir_all(config.get_shard_directory(2)).unwrap();
         fs::write(config.get_shard_directory(2).join("table"), vec![0; 1 << 20]).unwrap();
         assert_eq!(config.limit_increase(6, 1), 6);
         // So many local nodes need 2 PiB.
         assert_eq!([6, 2].map(|count| config.limit_increase(count, 1 << 31)), [3, 2]);
+    }
+
+    #[test]
+    fn core_limit_lowers_only_the_default_count() {
+        let (_directory, mut config) = create_config();
+        assert!(config.has_own_machine());
+        config.max_core_count = Some(2);
+        assert_eq!(config.detect_shard_count(), 1);
+        assert_eq!(config.has_own_machine(), thread::available_parallelism().unwrap().get() <= 2);
+        config.shard_count = Some(4);
+        assert_eq!(config.detect_shard_count(), 4);
     }
 }

@@ -54,6 +54,9 @@ spec:
           env:
             - name: POD_NAME
               valueFrom: {fieldRef: {fieldPath: metadata.name}}
+            # A request is no limit, so the node would count all cores of its host.
+            - name: VATLINE_MAX_CORES
+              valueFrom: {resourceFieldRef: {resource: requests.cpu}}
           envFrom: {{ toJson .Values.envFrom }}
           ports:
             - {name: node, containerPort: 7400}

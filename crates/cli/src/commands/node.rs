@@ -50,6 +50,9 @@ pub struct Arguments {
     /// Replaces the configuration's shard_count.
     #[arg(long = "shards", env = "VATLINE_SHARDS", value_name = "COUNT")]
     shard_count: Option<u8>,
+    /// Replaces the configuration's max_core_count.
+    #[arg(long = "max-cores", env = "VATLINE_MAX_CORES", value_name = "COUNT")]
+    max_core_count: Option<usize>,
     /// Validate the configuration, and exit.
     #[arg(long = "check")]
     is_check: bool,
@@ -68,7 +71,16 @@ pub struct Arguments {
 }
 
 pub fn run(
-    Arguments { command, config, data_directory, shard_count, is_check, is_reserving_core, is_sharing_cores }: Arguments,
+    Arguments {
+        command,
+        config,
+        data_directory,
+        shard_count,
+        max_core_count,
+        is_check,
+        is_reserving_core,
+        is_sharing_cores,
+    }: Arguments,
 ) -> anyhow::Result<()> {
     match command {
         Some(Command::Membership(command)) => return crate::block_on(node_membership::run(command)),
@@ -78,6 +90,7 @@ pub fn run(
     let mut config = config.load_config()?;
     config.data_directory = data_directory.unwrap_or(config.data_directory);
     config.shard_count = shard_count.or(config.shard_count);
+    config.max_core_count = max_core_count.or(config.max_core_count);
     config.validate()?;
     if is_check {
         return Ok(());
@@ -89,7 +102,7 @@ pub fn run(
     let memory = crate::heap::start_heap_manager(config.get_memory_limit_bytes())?;
     start_worker_thread()?;
     tracing::info!(memory_limit_bytes = memory.get_limit_bytes(), shard_count, "starting");
-    if is_reserving_core || (!is_sharing_cores && shard_count > 1 && config.count_local_nodes() == 1) {
+    if is_reserving_core || (!is_sharing_cores && shard_count > 1 && config.has_own_machine()) {
         #[cfg(target_os = "linux")]
         {
             use crate::affinity::{CorePolicy, start_affinity_manager};
