@@ -58,6 +58,11 @@ use crate::{
     stored_version::StoredVersion,
 };
 
+/// The granularity of the timeouts outside the node, such as that of a confirmation.
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
+/// Without such timeouts, only the meters and the record's report are polled.
+const IDLE_POLL_INTERVAL: Duration = Duration::from_secs(1);
+
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Phase {
     Serving,
@@ -210,7 +215,15 @@ impl Shard {
     /// Returns for how long the event loop may block. If that is not zero, the next input wakes it.
     pub fn prepare_to_wait(&mut self) -> Duration {
         let timeout = self.node.get_deadline().saturating_sub(self.clock.read_now().monotonic);
+        let timeout = timeout.min(if self.has_polled_timeouts() { POLL_INTERVAL } else { IDLE_POLL_INTERVAL });
         if !timeout.is_zero() && self.inbox.prepare_to_wait() { timeout } else { Duration::ZERO }
+    }
+
+    fn has_polled_timeouts(&self) -> bool {
+        self.access.confirmations.count_waiters() > 0
+            || self.held_requests.is_some()
+            || self.background.get_thread_count() > 0
+            || self.disk.archive.get_archiver().is_some()
     }
 
     /// Returns true unless one of the shard's other threads has sent an input. The next then wakes the event loop.

@@ -28,8 +28,6 @@ const REQUEST_TIME_BUDGET: Duration = Duration::from_millis(2);
 const REQUEST_QUANTUM: usize = 16;
 /// Timers within this time share a wake-up, as they do in `epoll`.
 const MIN_WAIT_TIME: Duration = Duration::from_millis(1);
-/// The granularity of the timeouts outside the node, such as that of a confirmation.
-const MAX_WAIT_TIME: Duration = Duration::from_millis(100);
 
 pub struct ShardLoop {
     id: NodeId,
@@ -156,7 +154,7 @@ impl ShardLoop {
                 shard.prepare_to_wait().min(MIN_WAIT_TIME)
             };
             if !timeout.is_zero() && self.mailbox().inbox.prepare_to_wait() {
-                thread::park_timeout(timeout.clamp(MIN_WAIT_TIME, MAX_WAIT_TIME));
+                thread::park_timeout(timeout.max(MIN_WAIT_TIME));
             }
         }
     }
