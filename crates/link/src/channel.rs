@@ -128,9 +128,9 @@ impl Channel {
         Self { traffic, ..Self::default() }
     }
 
-    /// Returns by how much recent round trips exceed those of the idle path.
+    /// Returns by how much recent round trips exceed those of the idle path, without the waits of the other side's segments.
     pub fn get_queueing_delay(&self) -> Duration {
-        self.round_trip.get_queueing_delay()
+        self.round_trip.get_queueing_delay().saturating_sub(self.transit.get_queueing_delay())
     }
 
     /// Returns the time from write to read of the bytes that have arrived since the last call.

@@ -35,6 +35,8 @@ struct Pair {
     /// With the index of the recipient.
     arrivals: BTreeMap<Instant, Vec<(usize, Arrival)>>,
     latency: Duration,
+    /// It adds to the latency of what the dialer sends.
+    acceptor_queue_time: Duration,
     /// The probability of each of loss, duplication and a delay.
     fault_probability: f64,
     max_packet_bytes: usize,
@@ -85,6 +87,7 @@ impl Pair {
             received: Default::default(),
             arrivals: BTreeMap::new(),
             latency: LATENCY,
+            acceptor_queue_time: Duration::ZERO,
             fault_probability: 0.0,
             max_packet_bytes: SEGMENT_BYTES,
             drop_counts: [0; 2],
@@ -120,8 +123,9 @@ impl Pair {
         });
         assert!(self.links[sender].get_deadline().is_none_or(|deadline| deadline > self.now));
         self.sent[sender].extend(data);
+        let sent_at = self.now + if sender == DIALER { self.acceptor_queue_time } else { Duration::ZERO };
         let mut schedule =
-            |delay, arrival| self.arrivals.entry(self.now + delay).or_default().push((1 - sender, arrival));
+            |delay, arrival| self.arrivals.entry(sent_at + delay).or_default().push((1 - sender, arrival));
         if !stream_output.is_empty() {
             self.stream_write_count += 1;
             schedule(self.latency + STEP, Arrival::StreamBytes(stream_output));
@@ -247,7 +251,7 @@ fn loss_shortens_the_timers_of_both_sides_for_one_window() {
 #[test]
 fn queueing_delay_excludes_the_latency_of_the_path() {
     let mut pair = Pair::connect();
-    pair.latency = 5 * LATENCY;
+    pair.acceptor_queue_time = 8 * LATENCY;
     pair.run_exchanges(50);
     assert!(pair.links[DIALER].get_queueing_delay().abs_diff(8 * LATENCY) < STEP);
     pair.run_exchanges(400);
@@ -296,6 +300,20 @@ fn uses_tcp_only_while_it_is_busy() {
     pair.run_exchanges(2);
     pair.stream_write_count = 0;
     assert_eq!((pair.run_exchanges(10), pair.stream_write_count), (2 * LATENCY, 0));
+}
+
+#[test]
+fn only_the_wait_of_its_own_segments_is_a_queueing_delay() {
+    let mut pair = Pair::connect();
+    for _ in 0..50 {
+        for (sender, latency) in [(DIALER, LATENCY), (ACCEPTOR, 9 * LATENCY)] {
+            pair.latency = latency;
+            pair.send_bytes(sender, 100);
+            pair.wait_for_delivery();
+        }
+    }
+    let delays = pair.links.each_ref().map(Link::get_queueing_delay);
+    assert!(delays[DIALER] <= LATENCY && delays[ACCEPTOR] >= 7 * LATENCY, "delays={delays:?}");
 }
 
 #[test]

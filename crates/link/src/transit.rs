@@ -23,6 +23,8 @@ struct OffsetSample {
 pub struct TransitMeter {
     best_sample: Option<OffsetSample>,
     total: StageTime,
+    /// Smoothed over the same segments as the round trip.
+    queueing_delay: Duration,
 }
 
 impl TransitMeter {
@@ -46,8 +48,17 @@ impl TransitMeter {
         }
         if let Some(best) = &self.best_sample {
             let transit_us = (difference_us.wrapping_sub(best.offset_us) as i32).max(0);
-            self.total.record_items(byte_count, Duration::from_micros(transit_us as u64));
+            let transit_time = Duration::from_micros(transit_us as u64);
+            self.total.record_items(byte_count, transit_time);
+            if round_trip.is_some() {
+                self.queueing_delay = (7 * self.queueing_delay + transit_time.saturating_sub(best.round_trip / 2)) / 8;
+            }
         }
+    }
+
+    /// Returns by how much recent transits to this side exceed the shortest.
+    pub fn get_queueing_delay(&self) -> Duration {
+        self.queueing_delay
     }
 
     pub fn take_total(&mut self) -> StageTime {

@@ -46,7 +46,11 @@ The columns are differences of logarithms, times 100. The client's round trip fe
 
 - **Cores.** Linux wakes a thread on the waker's core although another is idle, and every hop has three wake-ups. The only node of a machine now divides its cores while it is busy.
 - **The client's pacing** took the tunnel's queueing delay of about 2 ms for saturation, and waited three times as long. Below 4 ms it now waits half of the delay, and from 8 ms on as long as before.
-  The one-core machines for which it was built were not measured again.
+  In the next run, responses waited 4.6 to 7.4 ms for the generators, and the client's queue rose to 3.7 and 6.4 ms: a slow client took its own delay for the node's.
+  It now subtracts the wait of the responses. That is tested on a simulated link, and was not measured on machines. The one-core machines for which it was built were not measured again.
+
+With these and all other changes up to ce859568, on 5 shards at 200,000/s, a hop took 3.8 ms instead of 5.1, of which 2.3 were transit, and a finished sync waited 0.25 ms instead of 1.0.
+Those are single runs on different clusters, and the shards' work had also fallen by a fifth.
 
 ## What was not built
 

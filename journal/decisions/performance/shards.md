@@ -103,6 +103,10 @@ The earlier rule of three quarters left 2 of 8 cores to threads that need 3.
 An upgrade of 3 nodes with 6,000 vats to three shards each, under 3,000 transactions/s, took 69 s for its 4,608 moves, and a data directory grew from 487 to 989 MiB (one run, at 49b502cf).
 A full disk stops a node, and all would fill at the same time. So the detected count rises only if the disk has space for a copy of the data directory.
 
+A CPU request of Kubernetes is no limit, so the chart passes it as `max_core_count`. 124 end-to-end tests of records, backups, deploys and membership passed with two shards.
+
+An idle node with 16 shards used 2.3% of a core and 82 MiB, and each shard woke 15 times a second. Most wake-ups were a poll for timeouts that it did not have, which now runs only while it has some.
+
 ## What shards cost
 
 At 49b502cf: `bench furlong --peer-mix --scale 0.1 --duration 6`, three alternating runs, without LTO and with data on tmpfs. The nodes and the generator shared 4 cores of a machine with a load
