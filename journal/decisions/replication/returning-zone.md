@@ -29,7 +29,7 @@ up to 2.5 s apart. Under load each timeline then returns at its own phase of a p
 ## Measurements
 
 `bench furlong --scale 0.3 --rate 20000` on three processes with a core each, on tmpfs. One was cut off by packet filters for 15 s, during which the others were 80 to 100% busy, with a purchase p99 of 86 to 508 ms per second.
-After the return the slowest purchase took 214 ms, and no call was refused. The catch-up took 4 s, and the leaderships 8 s more.
+At the loss the slowest purchase took 4.3 s. After the return the slowest purchase took 214 ms, and no call was refused. The catch-up took 4 s, and the leaderships 8 s more.
 
 **A wrong test.** With six processes on four shared cores the return still cost 7.8 s. There the returning nodes take the others' cores, which no leader can pace.
 

@@ -730,6 +730,21 @@ fn a_drain_removes_a_running_node_without_its_record_only_on_request() {
 }
 
 #[test]
+fn a_cancelled_drain_keeps_the_node_and_its_record() {
+    let (cluster, _) = start_cluster_with_failing_adoption();
+    let is_draining = || cluster.run_json(&["status"])["nodes"][1].to_string().contains("\"draining\"");
+    cluster.assert_failure(&["node", "drain", "2"], "--discard-record");
+    assert!(is_draining(), "{}", cluster.run_json(&["status"])["nodes"][1]);
+    for _ in 0..2 {
+        assert_eq!(cluster.run_json(&["node", "drain", "2", "--cancel"])["ids"][0], 2);
+    }
+    wait_until(|| !is_draining());
+    assert_eq!(cluster.run_json(&["status"])["nodes"].as_array().unwrap().len(), 2);
+    assert_eq!(cluster.run_json(&["record", "--id", "order"])[0]["method"], "fillNotes");
+    cluster.run(&["call", "root", "openAccount"]);
+}
+
+#[test]
 fn a_drain_waits_for_a_node_that_answered_only_during_the_moves() {
     let cluster = start_cluster(6, "");
     let account = cluster.run(&["call", "root", "openAccount"]);
