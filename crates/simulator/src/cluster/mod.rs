@@ -327,7 +327,8 @@ impl Cluster {
         }
     }
 
-    fn report_disconnect(&mut self, observer: NodeId, peer: NodeId) {
+    /// Reports to the shard `observer` alone that its connection to `peer` has ended, unless that link is blocked.
+    pub fn report_disconnect(&mut self, observer: NodeId, peer: NodeId) {
         if !self.network.is_blocked(peer, observer) && peer.host() != observer.host() {
             let latency = self.network.draw_latency(self.streams.get_rng(Component::peer_link(peer, observer)));
             self.schedule(observer, latency, ProcessEvent::Input(Input::PeerDisconnect(peer)));

@@ -34,10 +34,12 @@ fn commit_without_leader(simulation: &mut Simulation, root: NodeId, timelines: &
     let leader = simulation.find_leader(timelines[0])?;
     for follower in simulation.clients.placement[timelines[0].0 as usize].clone() {
         simulation.cluster.network.block_link(follower, leader);
+        // The election ends before the followers of `root` suspect it. No other node learns of the failure.
+        if follower != leader {
+            simulation.cluster.report_disconnect(follower, leader);
+        }
     }
     [root, leader].into_iter().for_each(|node| simulation.cluster.set_paused(node, true));
-    // The election ends before the followers of `root` suspect it.
-    simulation.cluster.report_disconnect_to_peers(leader);
     simulation.run_for(100 * MILLISECOND)?;
     for &timeline in timelines {
         let replicas = &simulation.clients.placement[timeline.0 as usize];
