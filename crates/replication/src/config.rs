@@ -43,7 +43,7 @@ pub struct Config {
     /// A checkpoint also starts when this many further rows of the led timelines wait for one, and all timelines are
     /// backlogged until it can. A new leader caches those rows, which takes longer than reading small ones. Default 1,000,000.
     pub checkpoint_row_count: usize,
-    /// A checkpoint starts this long after the first record that it covers. Default 10 s.
+    /// A checkpoint starts this long after the first record that it covers, or three times as long if 16 MiB follow. Default 10 s.
     pub checkpoint_interval: Duration,
     /// The size of the row cache of all led timelines. Rows that wait for a checkpoint can exceed it. Default 256 MiB.
     pub cache_bytes: usize,

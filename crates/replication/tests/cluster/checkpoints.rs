@@ -216,6 +216,29 @@ fn required_followers_with_overrun_logs_drop_entries_while_memory_is_exhausted()
 }
 
 #[test]
+fn large_log_extends_the_checkpoint_interval() {
+    for (row_count, expected_range) in [(1, ms(1_500)..ms(2_100)), (200, ms(4_500)..ms(6_100))] {
+        let mut cluster = start_cluster(3, 1, |config| config.checkpoint_interval = ms(2_000));
+        cluster.step_probability = 0.0;
+        cluster.run_for(ms(5_000));
+        let get_checkpoint_count =
+            |cluster: &mut Cluster| cluster.get_replicator(NODE_1).get_report().checkpoints_total;
+        let (initial_count, mut elapsed_ms) = (get_checkpoint_count(&mut cluster), 0);
+        while get_checkpoint_count(&mut cluster) == initial_count && elapsed_ms < 10_000 {
+            if elapsed_ms < row_count {
+                let (key, row) = (Key::from(&[9, elapsed_ms as u8][..]), Row::from_value(&[7; 100_000]));
+                let replicator = cluster.get_replicator(NODE_1);
+                replicator.write_row(TIMELINE, key, row);
+                replicator.request_commit(TIMELINE, Timestamp(0), Urgency::Immediate);
+            }
+            cluster.run_for(ms(1));
+            elapsed_ms += 1;
+        }
+        assert!(expected_range.contains(&ms(elapsed_ms)), "row_count={row_count} elapsed_ms={elapsed_ms}");
+    }
+}
+
+#[test]
 fn many_small_rows_start_a_checkpoint_and_then_a_backlog() {
     let mut cluster = start_cluster(3, 1, |config| config.checkpoint_row_count = 100);
     cluster.step_probability = 0.0;
