@@ -582,6 +582,10 @@ impl Cluster {
         self.wait_for_commits(ms(3_000));
         let step_probability = std::mem::take(&mut self.step_probability);
         self.run_for(ms(2_000) + self.config.checkpoint_interval);
+        // A large log extends the interval.
+        if self.replicators().any(|(_, replicator)| replicator.get_report().uncheckpointed_bytes >= 16 << 20) {
+            self.run_for(2 * self.config.checkpoint_interval);
+        }
         self.step_probability = step_probability;
         for (&timeline, history) in &self.timelines {
             let leader = self.find_leader(timeline).unwrap();
