@@ -319,6 +319,8 @@ fn repairs_and_retries_of_all_hosts_stay_near_the_maximum_after_a_return() -> Te
     let config = &mut options.settings.replication;
     (config.min_active_replica_count, config.max_active_replica_count, config.max_campaign_count) = (2, MAX_COUNT, 64);
     let (mut simulation, vats) = create_vats(options, 3000)?;
+    // A restarted node wakes the timelines that were active at its crash, which are neither repairs nor retries.
+    measure_peak_until(&mut simulation, 2 * MINUTE, |simulation| count_active_replicas(simulation) <= MAX_COUNT / 8)?;
     lose_vat(&mut simulation)?;
     for page in vats.chunks(50) {
         send_from_each(&mut simulation, page, Some(C), Duration::ZERO, &[])?;
