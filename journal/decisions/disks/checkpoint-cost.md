@@ -8,7 +8,8 @@ the size of a checkpoint. A checkpoint also validated and allocated each row, so
 
 ## Decisions
 
-- **A checkpoint starts at 320 MiB instead of 80,** or at a 24th of the shard's memory budget. The interval stays 10 s, so this matters only above 8 MiB/s.
+- **A checkpoint starts at 320 MiB instead of 80,** or at a 24th of the shard's memory budget.
+- **A shard that has logged 16 MiB waits three intervals,** unless it lacks memory or has replicas to unload. A shard of a large cluster logs about 8 MB/s, so the 10 s would otherwise decide.
 - **One timeline still starts a checkpoint at 80 MiB.** Its next leader replays those entries before it serves, so a hot timeline would otherwise fail over up to four times later.
 - **The store takes each timeline's rows as slices of its entries,** in order, directly after they are folded. The entries are prefetched, and keys are sorted by their first 8 bytes.
 
@@ -23,6 +24,15 @@ the size of a checkpoint. A checkpoint also validated and allocated each row, so
 | New | 4.3 | 1.2 | 1.8 | 2,872 | 1.9 GB |
 
 An earlier experiment with only the larger size gave 7.1 to 5.5, and 6.7 to 1.9. The heap's cost ends when it stops growing.
+
+The same method compared intervals of 10 and 30 s at about 8 MB/s a shard, in two runs of 150 and 130 s. The first had seconds of overload, so its latencies say little.
+
+| Interval | Checkpoint | Compaction | All threads | Bytes written to disk | Peak memory of a node | p99 of purchases |
+|---|---|---|---|---|---|---|
+| 10 s | 5.1, 5.1 | 4.4, 3.6 | 85.0, 105.7 | 3,452, 3,947 | 1.3, 1.1 GB | 759, 261 ms |
+| 30 s | 4.7, 4.5 | 1.4, 2.1 | 81.4, 103.1 | 2,941, 3,652 | 1.8, 1.6 GB | 1,110, 224 ms |
+
+A benchmark must now run for more than a minute to include its share of checkpoints.
 
 **The price** is memory, up to 768 MiB of log for each shard, and a restart that replays up to four times as much.
 
