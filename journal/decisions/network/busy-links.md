@@ -17,6 +17,9 @@ A datagram costs more CPU time than a TCP write: QUIC builds, protects and track
 With 3 nodes of 2 shards at 20,000 transactions/s, datagrams fell from 0.19 per transaction to none, and the sockets' thread from 30.9 to 28.9 µs. Those are medians of 8 switched
 intervals on a busy machine, where equal variants differed by as much. A process whose links all use TCP learns of no loss. One that stalls a link ends that link's busy state.
 
+`scripts/measure-loss.sh` with 3 nodes at 8,000/s ran once, side by side with 0.5.0 on a busy machine. The purchase p99 was 28 ms at a loss of 0.1% and 30 ms at 1%, against 42 and 43 ms.
+That includes all other changes of the release, so it shows only that losses cause no long stall.
+
 ## Large buffers
 
 The allocator's stacks ended at 4 KiB, so TLS records, frames between threads and log batches came from mimalloc, whose page initialization was the sockets' thread's largest symbol in

@@ -60,6 +60,9 @@ Those are single runs on different clusters, and the shards' work had also falle
 | One log and one sync for all shards | A write took 0.67 ms at a low load and 1.0 to 1.2 ms at a high one, so it could save 0.5 ms of a purchase's 2 to 3 syncs. One log is always busy, which lengthens its queue as the variant with fewer syncs did. And it changes the stored format |
 | A follower acknowledges without its shard | The term and the previous entry must be checked first, and the durable record count must precede the reply. Taking syncs before the flush saves half of what the log's thread could |
 
+Earlier prototypes also failed. On 12 machines at 200,000/s, where purchases took 86 ms, pauses aligned to 1 ms gave 94 ms, pauses of 2 ms 119 ms, and busy polling 111 ms.
+Three processes per machine instead of three shards gave 123 ms. On one machine, a flush clock that all processes shared saved 1.7 ± 2.4% of the CPU time.
+
 ## Wrong guesses
 
 - **Fewer packets would shorten the transit.** With half the packets it was 8% longer, by the wait in the socket. It follows the hosts' steal time.

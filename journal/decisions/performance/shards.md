@@ -105,7 +105,7 @@ A full disk stops a node, and all would fill at the same time. So the detected c
 
 A CPU request of Kubernetes is no limit, so the chart passes it as `max_core_count`. 124 end-to-end tests of records, backups, deploys and membership passed with two shards.
 
-An idle node with 16 shards used 2.3% of a core and 82 MiB, and each shard woke 15 times a second. Most wake-ups were a poll for timeouts that it did not have, which now runs only while it has some.
+An idle node with 16 shards used 2.3% of a core and 82 MiB, and each shard woke 15 times a second. A third of those were a poll for timeouts that it did not have. Without that, the node uses 2.1%, which is still above the aim of 2%.
 
 ## What shards cost
 

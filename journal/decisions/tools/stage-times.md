@@ -15,6 +15,9 @@ processes, and a purchase has 12 to 20 hops. The [phase times](phase-times.md) e
 
 Only the client queues single requests, so it times every 16th.
 
+In a profile of one node with 3 shards at 40,000 transactions/s, the stages and all readings of the clock, including the earlier ones, took 0.75% of the samples.
+[queues-per-hop.md](../performance/queues-per-hop.md) has the stages on 12 machines, where they explain 90% of the clients' mean round trip.
+
 ## Limits
 
 - Means add up and quantiles do not, so the stages explain the mean latency. The phase times have the tail.
