@@ -152,13 +152,7 @@ fn count_running_transactions(simulation: &Simulation) -> u64 {
 }
 
 #[test]
-fn backlog_of_queries_is_bounded_and_ends_within_1_s_of_their_burst() -> Result<(), Violation> {
-    check_seeds("a long backlog of queries", run_query_burst)
-}
-
-#[test]
-#[should_panic(expected = "a long backlog of queries")]
-fn known_issue_backlog_of_queries_ends_within_1_s_on_every_seed() {
+fn backlog_of_queries_is_bounded_and_ends_within_1_s_of_their_burst() {
     vatline_simulator::repeat_scenario(|| run_query_burst().unwrap());
 }
 
@@ -174,10 +168,12 @@ fn run_query_burst() -> Result<(), Violation> {
     }
     simulation.run_for(SECOND)?;
     let commit_counts = Vec::from_iter(tasks.iter().map(|tasks| count_commits(&simulation, tasks, SECOND)));
-    assert!(running_counts[3] < 28_000 && running_counts[5] < 500, "running_counts={running_counts:?}");
     assert!(commit_counts[3] >= 40 && commit_counts[5] >= 95, "commit_counts={commit_counts:?}");
     simulation.verify()?;
-    assert!(running_counts[3] < 14_000 && running_counts[4] < 500, "a long backlog of queries: {running_counts:?}");
+    assert!(
+        running_counts[3] < 14_000 && running_counts[4].max(running_counts[5]) < 500,
+        "running_counts={running_counts:?}"
+    );
     Ok(())
 }
 

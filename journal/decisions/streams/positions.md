@@ -32,3 +32,14 @@ A position is a hint. The sequencer still executes each call on the true rows an
 | Only unknown entries count as absent | Calls that cancel the timer of their predecessor took up to 20 s, because no prediction passed its handle |
 | Any voted object serves as a sample | A late vote brought the item after its sale. Every prediction then failed, and 1 of 8 cold starts stayed at 3 commits/s |
 | A positioned call stays with its sequencer | It was refused by every row that named another, and asked for the next position. It now releases its position |
+
+## Results
+
+`bench contention --shape item-sale --set rate=5000 --no-burst` from a cold start, on five one-core nodes of a busy machine, once each:
+
+| Build | Commits per second | Attempts per commit | p99 |
+|---|---|---|---|
+| 0.5.0 | 99 | 17 | Refused |
+| With positions | 4,948 | 1.02 | 54 ms, and 58 in the first second |
+
+In the simulator at 60% of the capacity, all of 12 cold starts reach 1.0 attempts. Five first lose up to 0.7 s, because an item's vat is their first sequencer.

@@ -46,3 +46,20 @@ it covers only a collection that all those calls contend for anyway. [Positions]
 | Counting requests instead of commits | All calls wrongly predict the same item, which then ranks with the sale that selects it. With the item's vat as the sequencer, a sale stayed below 30 commits/s for 1.3 s |
 | Following the item on behalf of calls that fail on it | The same for 0.5 to 1 s, on 10 of 12 seeds. It is now 5 of 12, and under 0.7 s |
 | Following no row that has fewer than two commits | Better for that sale. But after a failover no row has any, so five streams kept deadlocking on one catalog: 2 to 260 commits/s instead of 1,300 |
+
+## Results
+
+`contention` in the simulator, with one seed each. The first two rows have all but the last rule, and five nodes at a slowdown of 12 and 5. The third also has [positions](positions.md), on 12 small machines.
+
+| Shape | Attempts per commit around the burst | Lowest share of a kind | Return to the former p99 | Commits in the burst, per second |
+|---|---|---|---|---|
+| TPC-C, 2,000/s | 1.1 to 0.6 | 97 to 99% | 3.8 to 3.0 s | 1,850 to 1,760 |
+| TPC-C, 4,500/s | 1.1 to 0.6 | 47 to 93% | 2.5 to 1.9 s | 4,800 to 4,640 |
+| Wide payments | 1.9 to 1.2 | | 1.4 to 1.8 s | 410 to 1,180 |
+
+Zipf transfers are unchanged on three seeds. On a fourth, their burst commits 1,460 a second instead of 2,080, with few conflicts; that was not traced.
+
+On five real one-core nodes of a busy machine, whose cores the generator shared, TPC-C had a capacity of 10,100 a second in one run. It committed 9,500 of an offered 30,000, each kind kept 95% of its share,
+and the former p99 returned after 2.1 s. Its trial at 15,700 a second committed only 4,900 in its one measured second.
+
+**Open.** A one-vat call on a hot row is still an attempt, which costs two to three times a direct commit. That bounds TPC-C's capacity.

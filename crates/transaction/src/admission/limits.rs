@@ -127,8 +127,9 @@ struct Limit {
     /// The latest report, and its time.
     load: Load,
     reported_at: Duration,
-    /// Set from a load above the target until the reports end. Only then does `queue` refuse anything.
+    /// Set from a load above the target until the reports end. `queue` refuses work only then, or until `refusing_until`.
     loaded_until: Option<Duration>,
+    refusing_until: Option<Duration>,
     queued_at: Duration,
     /// Each class is one flow. For [`Resource::Node`], each vat has its own.
     queue: FairQueue<QueuedTask>,
@@ -149,6 +150,7 @@ impl Limit {
             load,
             reported_at,
             loaded_until: None,
+            refusing_until: None,
             queued_at,
             queue,
             arrival_counts,
@@ -263,6 +265,11 @@ impl Limits {
         }
         if is_onset || (limit.loaded_until.is_some() && load >= Load::MIN_REPORTED) {
             limit.loaded_until = Some(now + lifetime);
+            limit.queue.set_rule(rule.clone());
+        }
+        // Queries are so cheap to send that a limit which only grows slowly collects seconds of them.
+        if matches!(resource, Resource::Reads(_)) && load >= Load::MIN_REPORTED {
+            limit.refusing_until = Some(now + lifetime);
             limit.queue.set_rule(rule);
         }
     }
@@ -412,7 +419,8 @@ impl Limits {
     /// A leader can be silent because of its overload, so its limit stays while it is used.
     fn remove_unused_limits(&mut self, now: Duration) {
         self.limits.retain(|resource, limit| {
-            if limit.loaded_until.take_if(|time| now >= *time).is_some() {
+            let ends = [&mut limit.loaded_until, &mut limit.refusing_until].map(|end| end.take_if(|time| now >= *time));
+            if ends != [None; 2] && limit.loaded_until.or(limit.refusing_until).is_none() {
                 limit.queue.set_rule(AdmissionRule::admit_all());
             }
             if limit.loaded_until.is_none() && matches!(resource, Resource::Turns | Resource::Node) {

@@ -21,6 +21,9 @@ const REQUESTS_PER_TURN: u32 = 2;
 const REQUESTS_PER_SLOT: u32 = 2;
 /// The counts of work are halved after this much time of the thread.
 const WORK_HALF_LIFE: Duration = Duration::from_millis(200);
+/// A thread with long steps and so few recent requests, about 3,000 a second, spends its steps on their packets. Smaller limits
+/// would hardly shorten those.
+const MAX_PACKET_BOUND_REQUEST_COUNT: u32 = 1000;
 
 /// The delay of a queue, as a percentage of its target.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -131,7 +134,11 @@ impl Services {
         self.thread_load.record_requests(resource, 1);
         let is_backlogged =
             matches!(resource, Resource::Commits(timeline) if host.timelines.is_log_backlogged(timeline));
-        self.thread_load.get_load(resource).max(if is_backlogged { Load::SEVERE } else { Load::default() })
+        let load = self.thread_load.get_load(resource);
+        if load >= Load::MIN_REPORTED && self.thread_load.max_request_count < MAX_PACKET_BOUND_REQUEST_COUNT {
+            self.router.relays.record_saturation(host.now.monotonic);
+        }
+        load.max(if is_backlogged { Load::SEVERE } else { Load::default() })
     }
 
     fn report_load(&mut self, root: NodeId, resource: Resource, load: Load, is_deferrable: bool) {

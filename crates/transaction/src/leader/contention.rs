@@ -134,13 +134,16 @@ impl Contention {
             let RowState { total_count, counts_by_second, updated_at, .. } = *state;
             *state = RowState { total_count, counts_by_second, updated_at, ..RowState::default() };
         }
+        let column_count = columns.len();
         columns.retain(|column| state.columns.binary_search(column).is_err());
+        // One conflict on each of several fields shows no contention.
+        let is_recurring = columns.len() < column_count || state.columns.is_empty();
         if !columns.is_empty() {
             state.columns.append(&mut columns);
             state.columns.sort();
             state.columns.dedup();
         }
-        state.recent_conflict_count = state.recent_conflict_count.saturating_add(1);
+        state.recent_conflict_count = state.recent_conflict_count.saturating_add(is_recurring.into());
         state.is_hot = state.recent_conflict_count >= settings.hot_conflict_count;
         state.total_count += 1;
         state.counts_by_second = state.get_recent_counts(now);

@@ -422,6 +422,7 @@ impl Gated {
 
 impl From<Envelope> for Gated {
     fn from(envelope: Envelope) -> Self {
+        let is_deferrable = matches!(envelope, Envelope::Sequencer(_, SequencerMessage::Applied { .. }));
         let (timeline, request) = match envelope {
             Envelope::Learner(attempt, message) => {
                 return Self::Reply(attempt.executor, Reply::Learner { attempt, message });
@@ -433,6 +434,6 @@ impl From<Envelope> for Gated {
             }
             Envelope::Witness(message) => (TimelineId::DIRECTORY, Request::Witness(message)),
         };
-        Self::Send { timeline, request, is_deferrable: false }
+        Self::Send { timeline, request, is_deferrable }
     }
 }

@@ -4,8 +4,8 @@
 //! more than their content. A node that talks to many more peers than the others becomes a **hub**: it leases a few
 //! **relays**, and exchanges its messages with them, several to a packet.
 //!
-//! Relays cost a trip and a wait, and save nothing if direct packets already carry many messages. So there is no hub in a small
-//! cluster, nor at a message rate for which a quarter of all hosts would have to relay.
+//! Relays cost a trip and a wait, and save nothing if direct packets already carry many messages. So there is no hub at a message
+//! rate for which a quarter of all hosts would have to relay, and none in a small cluster unless packets saturate it.
 //!
 //! A node that gets a message of a hub through a relay sends its own the same way, and a hub answers
 //! a direct message with an empty one through a relay. Relays keep no state that safety depends on, and may reorder messages.
@@ -39,6 +39,10 @@ use crate::{
     wire::{Body, Reply, Request, SequencerRequest},
 };
 
+/// A shorter saturation may be a stall, and the start of relays delays the calls in flight.
+const MIN_SATURATION_TIME: Duration = Duration::from_secs(1);
+/// Relays end the saturation, so a node of a small cluster tries again without them after this time.
+const SATURATION_LIFETIME: Duration = Duration::from_secs(10);
 /// After this time a node sends directly again, which lets the hub spread its peers over its current relays.
 const PATH_LIFETIME: Duration = Duration::from_secs(10);
 /// How often a hub renews its leases, and how long a relay may take to answer a check.
@@ -99,6 +103,10 @@ pub(crate) struct Relays {
     now: Duration,
     min_hub_peer_count: u32,
     min_host_count: usize,
+    /// See [`Self::record_saturation`].
+    saturated_until: Duration,
+    /// The first and the last report of the current saturation.
+    saturation_times: Option<[Duration; 2]>,
     random: SmallRng,
     traffic: Traffic,
     paths: BTreeMap<NodeId, Path>,
@@ -115,6 +123,8 @@ impl Relays {
             now: Duration::ZERO,
             min_hub_peer_count: settings.min_hub_peer_count,
             min_host_count: settings.min_relay_host_count,
+            saturated_until: Duration::ZERO,
+            saturation_times: None,
             random: SmallRng::seed_from_u64(seed),
             traffic: Traffic::default(),
             paths: BTreeMap::new(),
@@ -283,11 +293,24 @@ impl Relays {
         }
     }
 
+    /// Records that the requests for one vat make this node's steps long, although they are few.
+    pub fn record_saturation(&mut self, now: Duration) {
+        let current = self.saturation_times.filter(|[_, last]| now <= *last + MIN_SATURATION_TIME / 2);
+        let first = current.map_or(now, |[first, _]| first);
+        self.saturation_times = Some([first, now]);
+        if now >= first + MIN_SATURATION_TIME {
+            self.saturated_until = now + SATURATION_LIFETIME;
+        }
+    }
+
     /// A hub keeps its relays up to twice the message rate at which it would lease none.
     fn needs_relays(&mut self, now: Duration, host_count: usize) -> bool {
         let is_hub = self.hub.is_some();
-        host_count >= self.min_host_count
-            && self.traffic.is_busy(now, self.min_hub_peer_count, is_hub)
+        let is_busy = self.traffic.is_busy(now, self.min_hub_peer_count, is_hub);
+        if host_count < self.min_host_count {
+            return is_busy && now < self.saturated_until;
+        }
+        is_busy
             && self.traffic.get_mean_message_rate() as usize
                 <= Hub::compute_max_message_rate(host_count) << u32::from(is_hub)
     }
