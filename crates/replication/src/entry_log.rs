@@ -263,7 +263,8 @@ pub(crate) struct EntryLog {
     open: EntryRun,
     /// Of the entry after `applied.index`, if that is a batch and was summarized while it was in the CPU cache.
     next_summary: Option<EntrySummary>,
-    /// The entry count and byte count to reserve for the open run, from those of the last sealed run.
+    /// The entry count and byte count to reserve for the open run, from those of the last sealed run. Most of the bytes
+    /// are reserved later than the entries, at a time that differs between timelines.
     capacity_hint: (usize, usize),
     last_term: u64,
     /// The state store holds the writes of all entries up to here.
@@ -366,11 +367,17 @@ impl EntryLog {
 
     pub fn put_entry(&mut self, index: u64, term: u64, data: &[u8]) {
         assert!(index > self.applied.index, "index={index} overwrites applied_index={}", self.applied.index);
-        if self.capacity_hint.0 > 0 {
-            let (entry_count, byte_count) = mem::take(&mut self.capacity_hint);
-            self.open.headers.reserve(entry_count);
+        let (open, (entry_count, byte_count)) = (&mut self.open, self.capacity_hint);
+        if entry_count > 0 {
+            open.headers.reserve(entry_count);
             // One small entry after a few large ones must not reserve their size.
-            self.open.data.reserve(byte_count.min(entry_count * 4 * data.len().max(TYPICAL_ENTRY_BYTES)));
+            let byte_count = byte_count.min(entry_count * 4 * data.len().max(TYPICAL_ENTRY_BYTES));
+            // All runs are sealed together. If all reserved their whole size now, the page faults would stall the shard.
+            open.data.reserve(byte_count * (1 + open.base.digest as usize % 8) / 64);
+            self.capacity_hint = (0, byte_count);
+        } else if byte_count > 0 && open.data.len() + data.len() > open.data.capacity() {
+            open.data.reserve(byte_count.saturating_sub(open.data.len()));
+            self.capacity_hint = (0, 0);
         }
         self.open.put_entry(index, term, data);
         self.last_term = term;
