@@ -34,6 +34,9 @@ The same method compared intervals of 10 and 30 s at about 8 MB/s a shard, in tw
 
 A benchmark must now run for more than a minute to include its share of checkpoints.
 
+**After a checkpoint, timelines reserve their next entries at different times.** When all did so at once, the first checkpoint was followed by 190 ms of page faults on the shard's thread, at 50,000 transactions/s.
+At 16,000/s, the largest growth of a node's memory within 0.5 s fell from 68–194 to 32–64 MiB (three nodes, one run, and the binaries differed in other commits too). The stall itself was not measured again.
+
 **The price** is memory, up to 768 MiB of log for each shard, and a restart that replays up to four times as much.
 
 ## Rejected
