@@ -1,5 +1,5 @@
 apiVersion: v2
 name: vatline
 description: A Vatline cluster. See docs/containers.md.
-version: 0.4.0
-appVersion: 0.4.0
+version: 0.6.0
+appVersion: 0.6.0

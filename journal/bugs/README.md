@@ -6,6 +6,7 @@
 
 - [The messages of a backfill refused the calls that send to the same vat](admission/backfill-messages-refuse-senders.md)
 - [Near the capacity, a backlog of conflicts outlasts a short fault (open)](admission/backlog-after-fault.md)
+- [A burst on 24 slow machines commits a quarter without relays, and a backlog of queries is never refused](admission/burst-without-relays.md)
 - [Calls on healthy vats were refused for a window that a lost timeline had filled](admission/calls-shed-for-lost-stream-window.md)
 - [After a burst, transactions that shared a counter or a read committed almost nothing](admission/collapse-after-burst.md)
 - [A hot object starved in an overload of other vats, and a burst caused recoveries](admission/hot-vat-pays-for-its-node.md)
@@ -67,6 +68,7 @@
 - [A survivor that had missed a rotation of the cluster key refused the salvage](backup/salvage-after-missed-key-rotation.md)
 - [A salvaged vat applied a stream's commit without its predecessors](backup/salvage-applies-branch-after-gap.md)
 - [A vat that was moving to lost nodes made a salvage impossible](backup/salvage-blocked-by-unfinished-move.md)
+- [A salvage counted a batch that its sequencer had forgotten](backup/salvage-counts-forgotten-batch.md)
 - [A salvage halves payments between two healthy vats](backup/salvage-halves-payment-of-healthy-vats.md)
 - [A salvage had objects that no deploy could read](backup/salvage-has-forgotten-generation.md)
 - [A salvage listed transactions as partial that the restore completed, and omitted partial ones](backup/salvage-lists-completed-transactions.md)
@@ -87,7 +89,7 @@
 - [A later start with a clock that was behind moved `restore --until TIME`, or made it fail](backup/until-follows-later-wrong-clock.md)
 - [After a change of leader, `restore --until TIME` had calls that began after TIME](backup/until-has-later-calls-after-leader-change.md)
 - [After a leader's failure, `restore --until TIME` had calls that began after TIME](backup/until-has-later-calls-after-leader-failure.md)
-- [`restore --until TIME` with a time in an outage has calls from after the restart (open)](backup/until-has-later-calls-after-outage.md)
+- [`restore --until TIME` with a time in an outage has calls from after the restart](backup/until-has-later-calls-after-outage.md)
 - [After an outage, `restore --until TIME` omitted an acknowledged call](backup/until-omits-call-after-outage.md)
 - [After a step back and an outage, `restore --until TIME` omitted an acknowledged call](backup/until-omits-call-after-step-back.md)
 - [`restore --until TIME` stopped where all clocks had been ahead, and went on where they had been behind](backup/until-stops-at-clock-step.md)
@@ -477,6 +479,7 @@
 - [A hot leader kept its timeline while a partition spread around it](network/hub-hides-cut-links.md)
 - [Hosts with only IPv6 addresses formed no cluster](network/ipv6-host-names.md)
 - [A late IPv6 name or a half-closed connection got no answer](network/listeners-miss-ordinary-clients.md)
+- [A new hot leader told 600 nodes directly](network/new-leader-reports-directly.md)
 - [A debug assertion of the QUIC library ended a node](network/quic-debug-assertion.md)
 - [A relay's cut link lost a share of a hub's messages, and a failed relay closed a healthy stream](network/relay-with-cut-link.md)
 - [Saturated nodes were degraded for cut links that were only slow](network/saturated-links-count-as-cut.md)
@@ -528,6 +531,7 @@
 - [A stopped node that was draining or joining blocked `skip_to_end`](record/inactive-node-blocks-skip-to-end.md)
 - [A host with a majority of the nodes uploaded to an empty mount point](record/majority-host-uploads-to-mount-point.md)
 - [The outbound example could skip a payout](record/outbound-skips-payout.md)
+- [A follower that stored its pages as advised saw parts of transactions](record/pages-split-transactions.md)
 - [A polling follower kept all vats active](record/polling-follower-keeps-vats-active.md)
 - [Pruning the archive blocked the reads of a timeline](record/pruned-archive-blocks-reads.md)
 - [Readers of the record asked the former leaders of vats that had become idle](record/readers-ask-former-leaders.md)
@@ -564,6 +568,7 @@
 - [A replica of an abandoned history won elections at the upgrade, and overwrote acknowledged calls](replication/later-member-overwrites-commits.md)
 - [Calls timed out while a majority needed a snapshot](replication/majority-needs-snapshot.md)
 - [During a move, one failure domain held half or most of the voters](replication/move-gives-domain-a-majority.md)
+- [A retry cancelled an election on slow disks](replication/retry-cancels-slow-election.md)
 - [A cluster whose disks were all slow stopped committing](replication/slow-syncs.md)
 - [A snapshot replaced a refuted replica that had later commits](replication/snapshot-replaces-newer-replica.md)
 - [A stalled shard moved its clock ahead by the stall](replication/stall-moves-clock-ahead.md)
@@ -738,6 +743,7 @@
 - [A small scan failed for rows that it had not asked for](transactions/scan-limits.md)
 - [Two fixes made transactions with large scans hang](transactions/scan-validation.md)
 - [A transaction whose parts take over 20 s to arrive never commits](transactions/slow-upload-never-commits.md)
+- [A call whose votes outlast the recovery timeout never commits](transactions/slow-votes-are-recovered-for-ever.md)
 - [A long call, a long query, sending calls and a query's upgrades starved](transactions/starvation.md)
 - [The bounds of an undone counter made a call conflict for ever](transactions/undone-counter-bounds-hang-call.md)
 - [Calls failed for good on rows that no committed state had](transactions/unvalidated-failures.md)

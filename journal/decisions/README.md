@@ -17,6 +17,7 @@
 - [A restored cluster stays closed until the operator opens it](backup/closed-restore.md)
 - [Containers and readiness](backup/containers-and-readiness.md)
 - [Point-in-time recovery](backup/point-in-time-recovery.md)
+- [A recovery names a cut](backup/recovery-names-a-cut.md)
 - [A node without a majority serves data only with a permit from its host](backup/salvage-permit.md)
 
 ## clients
@@ -30,6 +31,7 @@
 - [Calls run one after another](concurrency/call-order.md)
 - [Concurrent functions run once, or abort on a cycle](concurrency/conflict-serializability.md)
 - [Races within one call](concurrency/races.md)
+- [A stale read is a race, whoever uses its result](concurrency/stale-reads.md)
 
 ## deploys
 
@@ -38,6 +40,7 @@
 - [The states of a deploy, and who drives them](deploys/deploy-states.md)
 - [Idle objects](deploys/idle-objects.md)
 - [Two leads that are no bugs](deploys/leads-on-deploys-and-the-test-runner.md)
+- [Migrations are keyed by version](deploys/migrations-keyed-by-version.md)
 - [The upgrade of one object](deploys/object-conversion.md)
 - [Upgrades](deploys/upgrades.md)
 
@@ -50,12 +53,15 @@
 - [Addresses and archives that change](directory/node-profiles.md)
 - [Repair and balance](directory/repair-and-balance.md)
 - [Spare vats](directory/spare-vats.md)
+- [Leaders stay unless moving helps](directory/stable-leaders.md)
 - [A lost zone is repaired as one event](directory/zone-repair.md)
 
 ## disks
 
 - [Reads of the state store on other threads](disks/background-reads.md)
+- [Checkpoints are large, and copy no row](disks/checkpoint-cost.md)
 - [Scans and deleted rows](disks/deleted-rows.md)
+- [A node keeps room on its disk](disks/disk-space.md)
 - [Review of the disk state](disks/disk-state-review.md)
 - [One disk state](disks/disk-state.md)
 - [An audit of the four rules of durability](disks/durability-rules.md)
@@ -75,8 +81,10 @@
 
 ## network
 
+- [When a link uses TCP](network/busy-links.md)
 - [Slow nodes and cut links](network/degraded-nodes.md)
 - [Failure detection and elections without ticks](network/failure-detection.md)
+- [A follower pings its leader when a waiting node probes it](network/leader-pings.md)
 - [Linked members](network/linked-members.md)
 - [Packets per transaction](network/packets.md)
 - [Peer connections](network/peer-connections.md)
@@ -84,6 +92,10 @@
 - [Relays: one way to spare a busy node its packets](network/relays.md)
 - [A failure is detected once, not by every node](network/shared-failure-detection.md)
 - [The transport: datagrams beside TCP, with one timer per exchange](network/transport.md)
+
+## operations
+
+- [Cluster version 3 needs one full stop](operations/full-stop-for-cluster-version-3.md)
 
 ## performance
 
@@ -93,17 +105,24 @@
 - [A contention benchmark that a design cannot be fitted to](performance/contention-benchmark.md)
 - [What the fixes since 0.2.0 cost](performance/cost-of-fixes.md)
 - [CPU per transaction](performance/efficiency.md)
+- [Three shortcuts of the executor](performance/executor-shortcuts.md)
+- [What a flat purchase can save](performance/flat-purchase.md)
 - [The hot leader on 600 small machines](performance/large-cluster.md)
 - [200 million turns on one timeline](performance/long-timeline.md)
 - [The release build is profile-guided](performance/profile-guided-builds.md)
 - [The protocol thread's event loop](performance/protocol-thread.md)
+- [Fewer waits per hop](performance/queues-per-hop.md)
+- [The cache misses of an entry](performance/replica-cache-misses.md)
 - [One process per machine](performance/shards.md)
+- [Where the time goes in 0.5.0, on 12 and 36 machines](performance/time-table-of-0-5-0.md)
+- [Where the time goes, stage by stage](performance/time-table-with-stages.md)
 - [Where the time of the main job goes](performance/where-the-time-goes.md)
 
 ## queries
 
 - [Live queries](queries/live-queries.md)
 - [Queries without log entries or restarts](queries/queries.md)
+- [A query waits for one confirmation of its leaders](queries/query-confirmations.md)
 
 ## record
 
@@ -112,6 +131,7 @@
 - [A cursor identifies its turns by a random epoch](record/cursor-epochs.md)
 - [The record: turns that describe themselves, kept where they were committed](record/record.md)
 - [The turn archive: a local spool on every replica](record/turn-archive.md)
+- [A node assembles whole transactions for each follower](record/whole-transactions.md)
 
 ## replication
 
@@ -120,15 +140,18 @@
 - [One follower first](replication/one-follower-first.md)
 - [Replication: what an entry costs](replication/replication-core.md)
 - [Suspected faults of replication that had no script](replication/replication-leads.md)
+- [A returning node catches up in the background, and leads afterwards](replication/returning-zone.md)
 - [Snapshots of a timeline that is being written](replication/snapshots.md)
 - [The wall clock](replication/wall-clock.md)
 
 ## runtime
 
 - [Awaiting without promises](runtime/blocking-variants.md)
+- [A changed copy of an entry must itself be stored](runtime/changed-copy-is-itself-stored.md)
 - [The compiler: module state and guards](runtime/compiler.md)
 - [Making the JavaScript engine give the language's results](runtime/engine-conformance.md)
 - [Handling errors](runtime/errors.md)
+- [The cost of an execution](runtime/execution-cost.md)
 - [Tuple keys and indexes](runtime/indexes.md)
 - [Libraries with module-level state](runtime/libraries.md)
 - [The type `Ref<T>`](runtime/reference-types.md)
@@ -143,8 +166,12 @@
 
 ## streams
 
+- [The sequencer orders first, and then predicts](streams/positions.md)
+- [Why the hot object stopped at 5,000 purchases/s](streams/sequencer-ceiling.md)
+- [The sequencer's cost per call](streams/sequencer-cost.md)
 - [Verifying streams](streams/stream-verification.md)
 - [Streams: one path for all hot rows](streams/streams.md)
+- [Use counts choose the sequencer, and a conflict waits](streams/use-counts-and-lock-queue.md)
 
 ## testing
 
@@ -159,6 +186,7 @@
 - [Independent test of disks, cursors and restores](testing/history-and-disk-testing.md)
 - [Leads of the testers after 0.4.0](testing/leads-after-0-4-0.md)
 - [One harness for the scripts on real processes](testing/one-reproduction-harness.md)
+- [Tests that survive a redesign](testing/random-streams-and-ci.md)
 - [Exceptions and leads that remain](testing/remaining-exceptions.md)
 - [A rerun of the testers' regression scripts](testing/rerun-of-regression-scripts.md)
 - [The simulator charges CPU time for executions](testing/simulated-cpu-time.md)
@@ -173,12 +201,17 @@
 - [Finding a slow call](tools/finding-slow-calls.md)
 - [Importing a file](tools/import.md)
 - [Phase times of calls](tools/phase-times.md)
+- [The time in each queue and thread](tools/stage-times.md)
 - [The web console](tools/web-console.md)
 
 ## transactions
 
+- [A write of a map entry does not wait for its row](transactions/assumed-entries.md)
+- [A follower sends the replies that wait for a commit](transactions/attached-replies.md)
 - [The model of the commit protocol](transactions/commit-model.md)
 - [Execution by repetition, and prepares that never wait](transactions/execution-and-conflicts.md)
+- [The executor's stages](transactions/executor-stages.md)
+- [A refusal for a counter's bounds returns the row](transactions/failures-of-guessed-counters.md)
 - [Guessed rows instead of a fetch round](transactions/guessed-rows.md)
 - [Checks of the attempts that 0.2.0 left prepared](transactions/legacy-attempt-checks.md)
 - [Rows, cells and validation by content](transactions/rows-and-validation.md)
