@@ -74,3 +74,11 @@ fn ledgers_have_no_violations_with_queries_and_a_leader_fault_in_their_burst() {
         run_ledger(seed, shape, &[fault]);
     });
 }
+
+/// Each commit changes which item the next call needs.
+#[test]
+fn sale_of_the_next_free_object_commits_with_few_attempts_from_a_cold_start() {
+    for report in vatline_simulator::measure_seeds(1..4, |seed| run_ledger(seed, ShapeName::ItemSale, &[])) {
+        assert!(report.steady.committed_per_second > 45.0 && report.steady.attempts_per_commit < 2.5, "{report}");
+    }
+}

@@ -54,3 +54,8 @@ A call whose hot rows are in two streams can make more attempts. By itself, this
 
 **Still open.** The script still fails on a debug build on four busy cores: from 260 and 339 to 35 and 9 commits a second, against from 428 to 16 without this fix. A call takes about three times its timeout there, even before the pause.
 That collapse is not traced, and the simulator does not show it at slowdowns of 24 and 32. No optimized build with the fix was tried.
+
+## Fixed by positions
+
+[Positions](../../decisions/streams/positions.md) replace the kept locks and the refusal score. The script then passed 2 of 2 runs, with 2,144 and 3,750 commits a second after the pause, against 3,154 and 2,839 before it.
+It is deleted. `calls_with_short_timeouts_regain_their_commit_rate_after_a_pause` covers it in the simulator.
