@@ -20,12 +20,15 @@ use crate::{
     assembler::{Assembler, Backlog, Context, Needs},
     ends::Ends,
     page::PageBuilder,
+    polls::refuse_request,
     positions::Positions,
     unlisted::Restoration,
 };
 
 /// A page on which the cursor has advanced ends after this time, however few turns its filter has selected.
 const MAX_STEP_TIME: Duration = Duration::from_secs(5);
+/// A group of transactions that must share a page is read up to this multiple of `max_buffer_bytes`.
+const GROUP_BUFFER_FACTOR: usize = 4;
 
 /// The options of a request that determine which turns it gets.
 #[derive(Clone, Debug, PartialEq)]
@@ -35,6 +38,8 @@ pub struct Selection {
     pub classes: Option<BTreeSet<String>>,
     /// If false, each turn is returned by itself.
     pub has_whole_transactions: bool,
+    /// If false, the turns of a whole transaction are adjacent, and can pass those of an independent one.
+    pub has_index_order: bool,
 }
 
 impl Selection {
@@ -216,7 +221,9 @@ impl Follower {
             let needs = self.with_context(page, |assembler, context, backlogs| {
                 assembler.assemble_page(context, backlogs, reads_ahead)
             });
-            if page.has_advanced {
+            if let Some(vat) = needs.oversized_group_vat {
+                return Err(describe_oversized_group(vat, GROUP_BUFFER_FACTOR * self.max_buffer_bytes));
+            } else if page.has_advanced {
                 self.has_advanced = true;
                 page.is_full |=
                     start_time.elapsed() >= MAX_STEP_TIME || self.assembler.byte_count > self.max_buffer_bytes;
@@ -243,10 +250,11 @@ impl Follower {
         page: &mut PageBuilder,
         call: impl FnOnce(&mut Assembler, &mut Context, &mut Vec<Backlog>) -> T,
     ) -> T {
+        let max_group_bytes = GROUP_BUFFER_FACTOR * self.max_buffer_bytes;
         let Self { selection, positions, ends, available_vats, failures, assembler, backlogs, .. } = self;
         let is_available =
             &|vat| !failures.contains_key(&vat) && (available_vats.contains(vat) || !selection.follows(vat));
-        call(assembler, &mut Context { selection, positions, ends, page, is_available }, backlogs)
+        call(assembler, &mut Context { selection, positions, ends, page, is_available, max_group_bytes }, backlogs)
     }
 
     /// Moves the cursor past every transaction that has been acknowledged. It fails unless each followed timeline has a
@@ -319,6 +327,14 @@ impl Follower {
             sleep(POLL_INTERVAL).await;
         }
     }
+}
+
+fn describe_oversized_group(vat: TimelineId, max_group_bytes: usize) -> Error {
+    refuse_request(format!(
+        "timeline={vat} and others have applied transactions in opposite orders, and the turns that must share a page \
+         exceed max_group_bytes={max_group_bytes}; continue from the same cursor with whole_transactions or index_order \
+         set to false"
+    ))
 }
 
 fn describe_unknown_position(vat: TimelineId) -> Error {

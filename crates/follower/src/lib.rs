@@ -6,6 +6,7 @@
 //!
 //! # Invariants
 //! - A page has all turns of a transaction or none, and follows the transactions that it can depend on.
+//! - Each timeline's turns are returned in the order of their indexes, unless the request waives that.
 //! - A turn is returned only after its timeline's leader has verified it, and the cursor's earlier turns.
 //! - The cursor alone determines what is still to be returned. All other state is a cache.
 

@@ -1,6 +1,9 @@
 //! Collects the transactions of one page.
 
+use rustc_hash::FxHashSet;
 use vatline_model::admin::record::{Change, JsonText, RecordedTurn};
+
+use crate::assembler::TransactionNumber;
 
 /// A page ends with the transaction that reaches this much of [`estimate_turn_bytes`].
 const MAX_PAGE_BYTES: usize = 16 << 20;
@@ -40,17 +43,21 @@ impl PageBuilder {
         !self.is_full
     }
 
-    pub fn add_transaction(&mut self, mut turns: Vec<RecordedTurn>) {
+    /// `turns` must have all turns of their transactions.
+    pub fn add_transactions(&mut self, mut turns: Vec<(TransactionNumber, RecordedTurn)>) {
         self.has_advanced = true;
         if self.is_filtered {
             // A truncated turn can lack a change of the classes.
             let is_selected =
                 |turn: &RecordedTurn| !turn.changes.is_empty() || (turn.is_truncated && turn.error.is_none());
-            let has_selected_turn = turns.iter().any(is_selected);
-            turns.retain(|turn| is_selected(turn) || (has_selected_turn && turn.timeline == turn.root));
+            let selected_numbers =
+                FxHashSet::from_iter(turns.iter().filter(|(_, turn)| is_selected(turn)).map(|(number, _)| *number));
+            turns.retain(|(number, turn)| {
+                is_selected(turn) || (selected_numbers.contains(number) && turn.timeline == turn.root)
+            });
         }
-        self.byte_count += turns.iter().map(estimate_turn_bytes).sum::<usize>();
-        self.turns.append(&mut turns);
+        self.byte_count += turns.iter().map(|(_, turn)| estimate_turn_bytes(turn)).sum::<usize>();
+        self.turns.extend(turns.into_iter().map(|(_, turn)| turn));
         self.is_full |= self.turns.len() >= self.limit || self.byte_count >= MAX_PAGE_BYTES;
     }
 }

@@ -39,7 +39,8 @@ impl FollowerPool {
 
     /// `client` must have the operator's credential that the caller has presented.
     pub async fn handle_request(&self, client: Client, request: FollowRequest) -> Result<RecordBatch, Error> {
-        let FollowRequest { cursor, timelines, classes, whole_transactions, limit, wait_ms, skip_to_end } = request;
+        let FollowRequest { cursor, timelines, classes, whole_transactions, index_order, limit, wait_ms, skip_to_end } =
+            request;
         let (limit, wait_ms, max_limit) =
             (limit.unwrap_or(DEFAULT_LIMIT), wait_ms.unwrap_or(0), FollowRequest::MAX_LIMIT);
         if !(1..=max_limit).contains(&limit) || wait_ms > MAX_WAIT_MS {
@@ -53,6 +54,7 @@ impl FollowerPool {
             timelines: timelines.map(BTreeSet::from_iter),
             classes: classes.map(BTreeSet::from_iter),
             has_whole_transactions: whole_transactions.unwrap_or(true),
+            has_index_order: index_order.unwrap_or(true),
         };
         let (cursor, deadline) = (cursor.unwrap_or_default(), Instant::now() + Duration::from_millis(wait_ms));
         let mut kept = self.take_follower(&cursor, &selection);

@@ -7,7 +7,7 @@ cursor of 183 KB for 5,000 unused vats with each poll. The logic existed twice, 
 
 ## Order
 
-Only the chosen option was built.
+The chosen option [broke the order of the indexes](../../bugs/record/turns-out-of-index-order.md). It now needs `index_order: false`, and by default a cycle shares a page.
 
 | Option | Verdict |
 |---|---|

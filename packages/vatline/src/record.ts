@@ -98,8 +98,10 @@ export interface FollowOptions {
   timelines?: number[];
   /** Selects the changes of objects of these classes, and the transactions that have one. */
   classes?: string[];
-  /** With `false`, each timeline's turns come in the order of their indexes, and a batch can end within a transaction. */
+  /** With `false`, a batch can end within a transaction. */
   wholeTransactions?: boolean;
+  /** With `false`, the turns of a whole transaction are adjacent, and a timeline's turns can leave the order of their indexes. */
+  indexOrder?: boolean;
   /** Whether a batch without turns is yielded, every 5 s, for its `cursor` and `completeUntil`. It is the default with `classes`. */
   includeEmptyBatches?: boolean;
   /** Ends the iteration. */
@@ -107,7 +109,7 @@ export interface FollowOptions {
 }
 
 export interface RecordBatch {
-  /** The turns of a transaction are adjacent, with that of its root first. */
+  /** Each timeline's turns are in the order of their indexes, so those of two transactions can interleave. */
   turns: RecordedTurn[];
   /** Covers these turns and all earlier ones. Store it atomically with their effects. */
   cursor: RecordCursor;
@@ -145,8 +147,15 @@ export class RecordFollower {
 
   /** Throws a retryable error only after `timeoutMs` of nothing but failures. */
   async *readBatches(options: FollowOptions, timeoutMs: number): AsyncGenerator<RecordBatch, void> {
-    const { timelines, classes, wholeTransactions, includeEmptyBatches = classes !== undefined, signal } = options;
-    const request = { timelines, classes, whole_transactions: wholeTransactions, limit: PAGE_TURN_COUNT, wait_ms: WAIT_MS };
+    const { timelines, classes, wholeTransactions, indexOrder, includeEmptyBatches = classes !== undefined, signal } = options;
+    const request = {
+      timelines,
+      classes,
+      whole_transactions: wholeTransactions,
+      index_order: indexOrder,
+      limit: PAGE_TURN_COUNT,
+      wait_ms: WAIT_MS,
+    };
     let [cursor, completeUntil] = [structuredClone(options.cursor), null as string | null];
     while (!signal?.aborted && !this.#router.isClosed) {
       const page = await waitUnlessAborted(this.#readWithRetries({ ...request, cursor }, timeoutMs, signal), signal).catch((error) => {

@@ -83,6 +83,10 @@ struct Warehouse {
     complete_until: String,
     /// It has skipped the earlier transactions, so it has no totals.
     is_partial: bool,
+    /// It has set `index_order` to false.
+    allows_reordering: bool,
+    /// By timeline, the index of the last turn.
+    last_indexes: BTreeMap<u64, u64>,
 }
 
 impl Warehouse {
@@ -90,33 +94,48 @@ impl Warehouse {
         self.values.iter().filter(|([name, _], _)| name == field).map(|(_, value)| value).sum()
     }
 
+    fn add_turn(&mut self, turn: &Json) {
+        let [timeline, index] = ["timeline", "index"].map(|name| turn[name].as_u64().unwrap());
+        let last_index = self.last_indexes.insert(timeline, index);
+        assert!(self.allows_reordering || last_index < Some(index), "last_index={last_index:?} precedes {turn}");
+        if turn["kind"].is_string() {
+            let amount = turn["arguments"][0].as_i64().unwrap_or(0);
+            let time = turn["time"].as_str().unwrap();
+            assert!(time >= self.complete_until.as_str(), "{turn} follows {}", self.complete_until);
+            if turn["method"] == "sell" && turn["error"].is_null() {
+                assert!(self.amounts.insert(amount), "repeated: {turn}");
+            } else if turn["method"] == "notify" {
+                assert!(self.is_partial || self.amounts.contains(&amount), "it precedes its sender: {turn}");
+            }
+        }
+        for change in turn["changes"].as_array().unwrap() {
+            let Some(value) = change["value"].as_i64() else { continue };
+            let key = ["field", "object"].map(|name| change[name].as_str().unwrap().to_owned());
+            let (stored, previous) = (self.values.insert(key, value), change["previous"].as_i64());
+            assert!(stored == previous || (self.is_partial && stored.is_none()), "stored={stored:?} precedes {change}");
+        }
+    }
+
     fn add_page(&mut self, turns: &[Json], complete_until: Option<&str>) {
-        for turns in turns.chunk_by(|first, second| first["transaction"] == second["transaction"]) {
-            let (root, amount) = (&turns[0], turns[0]["arguments"][0].as_i64().unwrap_or(0));
-            assert!(root["kind"].is_string(), "the root is not first: {turns:?}");
-            assert!(
-                root["time"].as_str().unwrap() >= self.complete_until.as_str(),
-                "{root} follows {}",
-                self.complete_until
-            );
-            if root["method"] == "sell" && root["error"].is_null() {
-                assert!(self.amounts.insert(amount), "repeated: {root}");
-            } else if root["method"] == "notify" {
-                assert!(self.is_partial || self.amounts.contains(&amount), "it precedes its sender: {root}");
-            }
-            let mut differences = BTreeMap::<_, i64>::new();
-            for change in turns.iter().flat_map(|turn| turn["changes"].as_array().unwrap()) {
-                let Some(value) = change["value"].as_i64() else { continue };
-                let key = ["field", "object"].map(|name| change[name].as_str().unwrap().to_owned());
-                let (stored, previous) = (self.values.insert(key, value), change["previous"].as_i64());
-                assert!(
-                    stored == previous || (self.is_partial && stored.is_none()),
-                    "stored={stored:?} precedes {change}"
-                );
-                *differences.entry(change["field"].as_str().unwrap()).or_default() += value - previous.unwrap_or(0);
-            }
-            let [sales, royalties] = ["sales", "royalties"].map(|field| differences.get(field).copied().unwrap_or(0));
+        let mut transactions = BTreeMap::<_, Vec<_>>::new();
+        for turn in turns {
+            transactions.entry(turn["transaction"].as_str().unwrap()).or_default().push(turn);
+            self.add_turn(turn);
+        }
+        for turns in transactions.values() {
+            let root = turns.iter().find(|turn| turn["kind"].is_string()).expect("the page lacks a root's turn");
+            let [sales, royalties] = ["sales", "royalties"].map(|field| {
+                let changes = turns.iter().flat_map(|turn| turn["changes"].as_array().unwrap());
+                let get_difference =
+                    |change: &Json| change["value"].as_i64().unwrap_or(0) - change["previous"].as_i64().unwrap_or(0);
+                changes.filter(|change| change["field"] == field).map(get_difference).sum::<i64>()
+            });
             assert!(sales == royalties || root["method"] != "sell", "split: {turns:?}");
+        }
+        if self.allows_reordering {
+            for turns in turns.chunk_by(|first, second| first["transaction"] == second["transaction"]) {
+                assert!(turns[0]["kind"].is_string(), "the root is not first: {turns:?}");
+            }
         }
         assert!(self.is_partial || self.sum_field("sales") == self.sum_field("royalties"));
         self.complete_until = self.complete_until.clone().max(complete_until.unwrap_or_default().to_owned());
@@ -168,6 +187,9 @@ async fn run_follower(
     while last_time.as_ref().is_none_or(|time| *time >= warehouse.complete_until) {
         let follower = client.follow_record(serde_json::from_value(json!(cursor)).unwrap(), None);
         let mut follower = classes.into_iter().fold(follower, |follower, classes| follower.with_classes(classes));
+        if warehouse.allows_reordering {
+            follower = follower.with_index_order(false);
+        }
         for limit in [1, 10_000, 20, 500, 500] {
             match follower.read_turns(limit, Duration::from_millis(300)).await {
                 Ok(turns) => {
@@ -190,7 +212,7 @@ async fn run_follower(
 }
 
 #[test]
-fn no_page_splits_a_transaction_through_failures_moves_and_a_deploy() {
+fn no_page_splits_a_transaction_or_reorders_a_timeline_through_failures_moves_and_a_deploy() {
     let cluster = start_cluster(4, "shard_count = 2\nstorage.checkpoint_interval = '500ms'");
     let create_objects = |(class, count)| Vec::from_iter((0..count).map(|_| create_object(&cluster, class)));
     let tokens @ [shops, payees, catalogs] = &[("Shop", 4), ("Payee", 5), ("Catalog", 1)].map(create_objects);
@@ -202,10 +224,12 @@ fn no_page_splits_a_transaction_through_failures_moves_and_a_deploy() {
             cluster.run(&["call", "--timeout-ms", "60000", &shops[0], "sell", "1", &payees[0], &payees[1], "null"]);
             BTreeSet::from_iter(amounts.into_iter().flatten().chain([1]))
         };
-        let followers =
-            [(false, None), (false, Some(["Shop", "Payee", "Catalog"])), (true, None)].map(|(is_partial, classes)| {
-                run_follower(&client, Warehouse { is_partial, ..Warehouse::default() }, classes, &ready_count)
-            });
+        let classes = Some(["Shop", "Payee", "Catalog"]);
+        let options = [(false, false, None), (false, false, classes), (false, true, classes), (true, false, None)];
+        let followers = options.map(|(is_partial, allows_reordering, classes)| {
+            let warehouse = Warehouse { is_partial, allows_reordering, ..Warehouse::default() };
+            run_follower(&client, warehouse, classes, &ready_count)
+        });
         tokio::time::timeout(Duration::from_secs(240), async { tokio::join!(sellers, join_all(followers)) })
             .await
             .unwrap()
@@ -217,7 +241,7 @@ fn no_page_splits_a_transaction_through_failures_moves_and_a_deploy() {
             let expected_amount = next_amount.load(Relaxed) + 300;
             wait_until(|| next_amount.load(Relaxed) >= expected_amount || clients.is_finished());
         };
-        wait_until(|| ready_count.load(Relaxed) == 3 || clients.is_finished());
+        wait_until(|| ready_count.load(Relaxed) == 4 || clients.is_finished());
         for token in [&catalogs[0], &payees[0]] {
             wait_for_sales();
             cluster.signal_node(cluster.find_leader(token), Signal::KILL);
@@ -238,7 +262,7 @@ fn no_page_splits_a_transaction_through_failures_moves_and_a_deploy() {
         is_stopped.store(true, Relaxed);
         clients.join().unwrap()
     });
-    for warehouse in &warehouses[..2] {
+    for warehouse in &warehouses[..3] {
         assert!(
             warehouse.amounts == expected,
             "{:?}",
@@ -246,7 +270,7 @@ fn no_page_splits_a_transaction_through_failures_moves_and_a_deploy() {
         );
         assert_eq!(warehouse.sum_field("royalties"), expected.iter().sum::<i64>());
     }
-    assert!(warehouses[2].amounts.is_subset(&expected));
+    assert!(warehouses[3].amounts.is_subset(&expected));
 }
 
 /// Reads pages until one is empty or fails. Returns their turns and the last reply, and updates the cursor of `request`.
@@ -320,6 +344,7 @@ fn options_select_turns_and_a_split_cursor_gets_the_rest_of_its_transaction() {
         (json!({"classes": []}), "at least one class"),
         (json!({"classes": ["Paye"]}), "class=Paye; the classes are"),
         (json!({"whole_transactions": 1}), "expected a boolean"),
+        (json!({"index_order": 1}), "expected a boolean"),
         (json!({"cursor": {"ahead": {vats[0].to_string(): [9000]}}}), "older data"),
     ];
     for (mut request, expected) in refusals {

@@ -42,9 +42,15 @@ impl RecordFollower {
         self
     }
 
-    /// With `false`, each timeline's turns come in the order of their indexes, and a page can end within a transaction.
+    /// With `false`, a page can end within a transaction.
     pub fn with_whole_transactions(mut self, has_whole_transactions: bool) -> Self {
         self.options.whole_transactions = Some(has_whole_transactions);
+        self
+    }
+
+    /// With `false`, the turns of a whole transaction are adjacent, and a timeline's turns can leave the order of their indexes.
+    pub fn with_index_order(mut self, has_index_order: bool) -> Self {
+        self.options.index_order = Some(has_index_order);
         self
     }
 
@@ -65,7 +71,7 @@ impl RecordFollower {
     }
 
     /// Returns the turns of the next transactions, or none if there is none within `wait_time`. It retries for that long. It
-    /// exceeds `limit` only to finish the first transaction. An error or a cancellation skips no selected turn.
+    /// exceeds `limit` only to finish the first transaction or group. An error or a cancellation skips no selected turn.
     pub async fn read_turns(&mut self, limit: usize, wait_time: Duration) -> Result<Vec<RecordedTurn>, Error> {
         let (start_time, limit) = (Instant::now(), Some(limit.min(FollowRequest::MAX_LIMIT)));
         loop {

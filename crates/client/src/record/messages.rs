@@ -12,6 +12,7 @@ pub struct FollowRequest {
     pub timelines: Option<Vec<TimelineId>>,
     pub classes: Option<Vec<String>>,
     pub whole_transactions: Option<bool>,
+    pub index_order: Option<bool>,
     pub limit: Option<usize>,
     pub wait_ms: Option<u64>,
     #[serde(default)]

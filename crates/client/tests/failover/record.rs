@@ -28,7 +28,12 @@ use crate::{
 /// Returns what a node runs for a request. The turns of the mocks belong to no transaction.
 fn create_follower(client: Client, cursor: RecordCursor, timelines: Option<Vec<TimelineId>>) -> Follower {
     let timelines = timelines.map(FromIterator::from_iter);
-    Follower::new(client, cursor, Selection { timelines, classes: None, has_whole_transactions: false }, 1 << 20)
+    Follower::new(
+        client,
+        cursor,
+        Selection { timelines, classes: None, has_whole_transactions: false, has_index_order: true },
+        1 << 20,
+    )
 }
 
 /// Node 1 has led timeline 1 in term 1, with one turn, and no majority confirms it any longer. Node 3 has acknowledged a second

@@ -51,6 +51,11 @@ pub async fn reread_record(
     let last_indexes = BTreeMap::from_iter(turns.iter().map(|turn| (turn.timeline, turn.index)));
     let later_turns = continue_record(&client, &mut saved_cursor, is_idle, true).await?.into_iter();
     reread_turns.extend(later_turns.filter(|turn| Some(&turn.index) <= last_indexes.get(&turn.timeline)));
+    let mut reread_indexes = BTreeMap::new();
+    for Turn { timeline, index, .. } in &reread_turns {
+        let previous_index = reread_indexes.insert(timeline, index);
+        ensure!(previous_index < Some(index), "index={index} of timeline={timeline} follows {previous_index:?}");
+    }
     Ok((turns, reread_turns))
 }
 
@@ -86,18 +91,18 @@ async fn continue_record(
     }
 }
 
-/// Returns the first turn of a transaction that does not start with its root, or lacks a participant.
+/// Returns a turn of a transaction that lacks its root or a participant in `page`.
 fn find_split_transaction(page: &[RecordedTurn]) -> Option<&RecordedTurn> {
-    let mut transactions = page.chunk_by(|first, second| first.transaction == second.transaction);
-    transactions.find(|turns| turns[0].participants.len() != turns.len()).map(|turns| &turns[0])
+    let mut transactions = BTreeMap::<_, Vec<_>>::new();
+    for turn in page.iter().filter(|turn| turn.timeline != turn.root || turn.participants.len() != 1) {
+        transactions.entry(&turn.transaction).or_default().push(turn);
+    }
+    let is_whole = |turns: &Vec<&RecordedTurn>| turns.iter().any(|turn| turn.participants.len() == turns.len());
+    transactions.into_values().find(|turns| !is_whole(turns)).map(|turns| turns[0])
 }
 
 fn convert_turn(turn: &RecordedTurn) -> serde_json::Result<Turn> {
-    let mut turn = turn.clone();
-    // The totals of a counter follow the order in which the follower has got its additions.
-    let additions = turn.changes.iter_mut().filter(|change| change.delta.is_some());
-    additions.for_each(|change| (change.value, change.previous) = (None, None));
-    let text = serde_json::to_string(&turn)?;
+    let text = serde_json::to_string(turn)?;
     let json: Json = serde_json::from_str(&text)?;
     let mut turn = Turn::deserialize(&json)?;
     turn.changes.retain(|change| change.action != "new_map" && ["log", "creditLog"].contains(&&*change.field));

@@ -3,13 +3,15 @@
 //! A transaction is returned when each of its turns is the **head** of its timeline: the first that has not been returned. A
 //! message also waits for the turns of its source that have a lower clock, since one of them has sent it.
 //!
-//! Timelines apply independent transactions in different orders, so heads can wait for each other. Under a steady load, no
-//! set of positions may ever be free of split transactions. But a transaction has a higher clock than those that it depends
-//! on, or the same within a batch of a stream. So in such a cycle the lowest clock **passes** the earlier turns with higher ones.
+//! Timelines apply independent transactions in different orders, so heads can wait for each other. Such a cycle is returned
+//! in one page, by [`groups`]. Overlapping cycles have no bound, so a follower can waive [`Selection::has_index_order`]. A
+//! transaction has a higher clock than those that it depends on, or the same within a batch of a stream. So the lowest clock of
+//! a cycle then **passes** the earlier turns with higher ones.
 //!
 //! A cursor can have split a transaction, if it is from release 0.5.0 or an application has changed it. The rest of that
 //! transaction is returned once a settled poll shows that the other turns are not after the cursor.
 
+mod groups;
 mod queue;
 #[cfg(test)]
 mod tests;
@@ -55,6 +57,8 @@ pub struct Needs {
     pub ends: BTreeSet<TimelineId>,
     /// One that is not in the other sets, because it is not available.
     pub unavailable_vat: Option<TimelineId>,
+    /// One that is not read, because the group that waits for it exceeds [`Context::max_group_bytes`].
+    pub oversized_group_vat: Option<TimelineId>,
 }
 
 #[derive(Clone, Copy)]
@@ -70,6 +74,7 @@ pub struct Context<'a> {
     pub ends: &'a Ends,
     pub page: &'a mut PageBuilder,
     pub is_available: &'a dyn Fn(TimelineId) -> bool,
+    pub max_group_bytes: usize,
 }
 
 /// The question whether a timeline has a turn of a transaction from `from_index` on.
@@ -267,12 +272,20 @@ impl Assembler {
                 Err(Wait::Head(next)) => {
                     let heads = path.iter().skip_while(|vat| **vat != next).filter_map(|vat| self.get_head(*vat));
                     let (number, _) = heads.min_by_key(|(_, clock)| *clock).expect("a cycle has a head");
+                    if context.selection.has_index_order {
+                        if !self.return_groups(context, number, needs, blocked_vats) {
+                            blocked_vats.extend(path);
+                            return false;
+                        }
+                        (path, path_vats) = Default::default();
+                        continue;
+                    }
                     let group = self.find_passing_group(context, number);
                     group.inspect(|_| (path, path_vats) = Default::default())
                 }
             };
             match result {
-                Ok(group) => self.return_group(context, group),
+                Ok(group) => self.return_passing_group(context, group),
                 Err(need) => {
                     needs.add(need, context);
                     let waiter = path.iter().rev().find_map(|vat| self.get_head(*vat));
@@ -364,12 +377,17 @@ impl Assembler {
         if let Some((_, clock)) = self.get_head(source) {
             return Ok((clock < transaction.clock).then_some(source));
         }
+        self.find_source_need(context, transaction, source).map_or(Ok(None), Err)
+    }
+
+    /// Returns a need if an unread turn of `source` can have sent the message `transaction`.
+    fn find_source_need(&self, context: &Context, transaction: &Transaction, source: TimelineId) -> Option<Need> {
         let is_confirmed =
             context.ends.by_vat.get(&source).is_some_and(|end| end.confirmed_poll > transaction.poll_number);
         match self.request_turns(context, source) {
-            _ if self.get_max_clock(source) >= transaction.clock => Ok(None),
-            Need::End(_) if is_confirmed => Ok(None),
-            need => Err(need),
+            _ if self.get_max_clock(source) >= transaction.clock => None,
+            Need::End(_) if is_confirmed => None,
+            need => Some(need),
         }
     }
 
@@ -446,7 +464,7 @@ impl Assembler {
     }
 
     /// A group is not divided between pages. It has a cycle only if independent transactions have the same clock by chance.
-    fn return_group(&mut self, context: &mut Context, mut group: Vec<TransactionNumber>) {
+    fn return_passing_group(&mut self, context: &mut Context, mut group: Vec<TransactionNumber>) {
         if !context.page.reserve_turns(group.iter().map(|number| self.transactions[number].indexes.len()).sum()) {
             return;
         }
@@ -460,18 +478,26 @@ impl Assembler {
     }
 
     fn return_transaction(&mut self, context: &mut Context, number: TransactionNumber) {
-        let Transaction { name, root, indexes, .. } = self.transactions.remove(&number).expect("it is pending");
-        name.and_then(|name| self.numbers_by_name.remove(&name));
-        let mut turns = Vec::with_capacity(indexes.len());
-        for (vat, index) in indexes {
-            let queue = self.queues.get_mut(&vat).expect("a pending turn is in a queue");
-            let (id, turn) = queue.take_turn(index, context.positions.get_ahead_indexes(vat));
-            self.byte_count -= queue.pop_returned();
-            context.positions.mark_returned(vat, id);
-            turns.push(turn);
-        }
-        turns.sort_by_key(|turn| turn.timeline != root);
-        context.page.add_transaction(turns);
+        let Transaction { root, indexes, .. } = self.remove_transaction(number);
+        let mut turns =
+            Vec::from_iter(indexes.into_iter().map(|(vat, index)| (number, self.take_turn(context, vat, index))));
+        turns.sort_by_key(|(_, turn)| turn.timeline != root);
+        context.page.add_transactions(turns);
+    }
+
+    fn remove_transaction(&mut self, number: TransactionNumber) -> Transaction {
+        let transaction = self.transactions.remove(&number).expect("it is pending");
+        transaction.name.as_ref().and_then(|name| self.numbers_by_name.remove(name));
+        transaction
+    }
+
+    /// Removes the turn `index` from the queue of `vat`, and advances the cursor.
+    fn take_turn(&mut self, context: &mut Context, vat: TimelineId, index: u64) -> RecordedTurn {
+        let queue = self.queues.get_mut(&vat).expect("a pending turn is in a queue");
+        let (id, turn) = queue.take_turn(index, context.positions.get_ahead_indexes(vat));
+        self.byte_count -= queue.pop_returned();
+        context.positions.mark_returned(vat, id);
+        turn
     }
 
     /// Returns what is to be searched for in the timelines `vats`.

@@ -46,8 +46,18 @@ impl TurnQueue {
         (index - self.slots[0].id.index) as usize
     }
 
+    pub fn get_slot(&self, index: u64) -> &Slot {
+        &self.slots[self.get_offset(index)]
+    }
+
+    /// Returns the transaction of the last turn before `index` that has not been returned.
+    pub fn find_last_pending(&self, index: u64) -> Option<TransactionNumber> {
+        let earlier = self.slots.range(..self.slots.partition_point(|slot| slot.id.index < index));
+        earlier.rev().find_map(|slot| Some(slot.pending.as_ref()?.0))
+    }
+
     pub fn get_turn(&self, index: u64) -> &RecordedTurn {
-        &self.slots[self.get_offset(index)].pending.as_ref().expect("a pending transaction has pending turns").1
+        &self.get_slot(index).pending.as_ref().expect("a pending transaction has pending turns").1
     }
 
     /// Iterates over the turns before `index` that have not been returned.

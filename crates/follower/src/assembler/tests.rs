@@ -149,6 +149,8 @@ impl History {
 #[derive(Debug, Default)]
 struct Coverage {
     passing_count: usize,
+    interleaved_count: usize,
+    oversized_count: usize,
     search_count: usize,
     watermark_count: usize,
     delayed_count: usize,
@@ -161,6 +163,9 @@ struct Run {
     positions: Positions,
     ends: Ends,
     lost_vat: Option<TimelineId>,
+    max_group_bytes: usize,
+    /// By vat, the index of the last returned turn.
+    last_indexes: BTreeMap<TimelineId, u64>,
     /// By transaction, the vats whose turn is before the cursor.
     returned: BTreeMap<usize, BTreeSet<u32>>,
     /// The transactions that have a turn before the first cursor.
@@ -198,12 +203,14 @@ impl Run {
         let create_backlog = |&timeline| Backlog { timeline, last_index: self.ends.get_last_index(timeline) };
         let mut backlogs = Vec::from_iter(vats.iter().map(create_backlog));
         let (mut page, mut has_read_turns) = (PageBuilder::new(self.history.random.random_range(1..60), false), true);
+        let (max_group_bytes, mut is_oversized) = (self.max_group_bytes, false);
         loop {
             let Self { history, selection, assembler, positions, ends, .. } = self;
             let is_available = &|vat| Some(vat) != lost_vat;
-            let context = &mut Context { selection, positions, ends, page: &mut page, is_available };
+            let context = &mut Context { selection, positions, ends, page: &mut page, is_available, max_group_bytes };
             let needs = assembler.assemble_page(context, &mut backlogs, history.random.random());
-            if context.page.is_full {
+            is_oversized |= needs.oversized_group_vat.is_some();
+            if context.page.is_full || is_oversized {
                 break;
             }
             for &vat in &needs.reads {
@@ -234,7 +241,14 @@ impl Run {
                 break;
             }
         }
-        self.check_page(&page.turns);
+        self.check_page(&page.turns, coverage);
+        if is_oversized {
+            // As the error advises.
+            self.selection.has_index_order = false;
+            self.restart_follower();
+            coverage.oversized_count += 1;
+            return page.turns.len() + self.read_page(step_count, coverage);
+        }
         coverage.passing_count += self.positions.cursor.ahead.len();
         if let Some(time) = self.ends.take_complete_time(&self.positions) {
             assert_eq!((0..time.0 as usize).find(|number| !self.is_returned(*number)), None, "complete_until={time:?}");
@@ -243,13 +257,16 @@ impl Run {
         page.turns.len()
     }
 
-    fn check_page(&mut self, turns: &[RecordedTurn]) {
-        for turns in turns.chunk_by(|first, second| first.transaction == second.transaction) {
+    fn check_page(&mut self, page: &[RecordedTurn], coverage: &mut Coverage) {
+        let has_index_order = self.selection.has_index_order;
+        for turns in page.chunk_by(|first, second| first.transaction == second.transaction) {
             let number = turns[0].timestamp.0 as usize;
             for turn in turns {
                 assert!(self.returned.entry(number).or_default().insert(turn.timeline.0), "repeated: {turn:?}");
+                let last_index = self.last_indexes.insert(turn.timeline, turn.index).unwrap_or(turn.index - 1);
+                assert!(!has_index_order || turn.index == last_index + 1, "last_index={last_index} precedes {turn:?}");
                 assert!(
-                    turn.timeline != turn.root || turn.timeline == turns[0].timeline,
+                    has_index_order || turn.timeline != turn.root || turn.timeline == turns[0].timeline,
                     "the root is not first: {turns:?}"
                 );
                 for Change { field, value, previous, .. } in &turn.changes {
@@ -259,7 +276,9 @@ impl Run {
                     assert!(total.is_none_or(|total| total == previous), "total={total:?} precedes {turn:?}");
                 }
             }
-            assert!(self.skipped.contains(&number) || self.is_returned(number), "split: {turns:?}");
+            let is_interleaved = !self.skipped.contains(&number) && !self.is_returned(number);
+            assert!(has_index_order || !is_interleaved, "not adjacent: {turns:?}");
+            coverage.interleaved_count += usize::from(is_interleaved);
             let transaction = &self.history.transactions[number];
             let is_missing = |&&dependency: &&usize| {
                 // A follower of some vats knows nothing of a conflict or a message in the others.
@@ -267,12 +286,16 @@ impl Run {
                     self.history.transactions[dependency].conflicts_with(&transaction.accesses, turn.timeline.0)
                 };
                 let source = transaction.source.filter(|_| {
-                    turns[0].timeline == turns[0].root && transaction.dependencies.last() == Some(&dependency)
+                    turns.iter().any(|turn| turn.timeline == turn.root)
+                        && transaction.dependencies.last() == Some(&dependency)
                 });
                 let vats = turns.iter().filter(|turn| conflicts(turn)).map(|turn| turn.timeline.0).chain(source);
                 !self.list_followed(vats).is_subset(self.returned.get(&dependency).unwrap_or(&BTreeSet::new()))
             };
             assert_eq!(transaction.dependencies.iter().find(is_missing), None, "number={number} precedes a dependency");
+        }
+        for number in page.iter().map(|turn| turn.timestamp.0 as usize) {
+            assert!(self.skipped.contains(&number) || self.is_returned(number), "number={number} is split");
         }
     }
 
@@ -321,8 +344,12 @@ fn run_seed(seed: u64, coverage: &mut Coverage) {
     let mut history = History { random: SmallRng::from_rng(&mut random), vats, transactions: Vec::new() };
     (0..random.random_range(0..400)).for_each(|_| history.run_step());
     let listed = (1..=vat_count).filter(|vat| *vat <= 2 || random.random_bool(0.5)).map(TimelineId).collect();
-    let selection =
-        Selection { timelines: seed.is_multiple_of(3).then_some(listed), classes: None, has_whole_transactions: true };
+    let selection = Selection {
+        timelines: seed.is_multiple_of(3).then_some(listed),
+        classes: None,
+        has_whole_transactions: true,
+        has_index_order: !seed.is_multiple_of(5),
+    };
     // Release 0.5.0 could leave a cursor at any positions.
     let (mut cursor, mut returned) = (RecordCursor::default(), BTreeMap::<_, BTreeSet<_>>::new());
     for (&id, vat) in history.vats.iter().filter(|(id, _)| seed % 4 == 1 && selection.follows(TimelineId(**id))) {
@@ -331,10 +358,24 @@ fn run_seed(seed: u64, coverage: &mut Coverage) {
         vat.numbers[..position].iter().for_each(|number| _ = returned.entry(*number).or_default().insert(id));
     }
     let (skipped, positions) = (returned.keys().copied().collect(), Positions::new(cursor));
-    let (assembler, ends, totals) = Default::default();
-    let mut run = Run { history, selection, assembler, positions, ends, lost_vat: None, returned, skipped, totals };
+    let (assembler, ends, totals, last_indexes) = Default::default();
+    let max_group_bytes = if seed % 5 == 1 { 5000 } else { usize::MAX };
+    let mut run = Run {
+        history,
+        selection,
+        assembler,
+        positions,
+        ends,
+        lost_vat: None,
+        max_group_bytes,
+        last_indexes,
+        returned,
+        skipped,
+        totals,
+    };
     for _ in 0..16 {
         run.read_page(*[0, 0, 1, 1, 2, 15].choose(&mut random).unwrap(), coverage);
+        assert!(!run.selection.has_index_order || run.positions.cursor.ahead.is_empty());
         if random.random_bool(0.3) {
             run.restart_follower();
         }
@@ -356,15 +397,18 @@ fn run_seed(seed: u64, coverage: &mut Coverage) {
 }
 
 #[test]
-fn pages_of_random_histories_have_whole_transactions_in_the_order_of_their_dependencies() {
+fn pages_of_random_histories_have_whole_transactions_in_the_order_of_their_indexes_and_dependencies() {
     let mut coverage = Coverage::default();
-    for seed in 0..std::env::var("VATLINE_SEED_COUNT").map_or(400, |count| count.parse().unwrap()) {
+    for seed in 0..std::env::var("VATLINE_SEED_COUNT").map_or(1000, |count| count.parse().unwrap()) {
         let result = std::panic::catch_unwind(std::panic::AssertUnwindSafe(|| run_seed(seed, &mut coverage)));
         assert!(result.is_ok(), "seed={seed}");
     }
-    let Coverage { passing_count, search_count, watermark_count, delayed_count } = coverage;
+    let Coverage { passing_count, interleaved_count, oversized_count, search_count, watermark_count, delayed_count } =
+        coverage;
     assert!(
-        [passing_count, search_count, watermark_count, delayed_count].iter().all(|count| *count > 100),
+        [passing_count, interleaved_count, oversized_count, search_count, watermark_count, delayed_count]
+            .iter()
+            .all(|count| *count > 100),
         "{coverage:?}"
     );
 }
