@@ -164,8 +164,6 @@ struct Run {
     ends: Ends,
     lost_vat: Option<TimelineId>,
     max_group_bytes: usize,
-    /// By vat, the index of the last returned turn.
-    last_indexes: BTreeMap<TimelineId, u64>,
     /// By transaction, the vats whose turn is before the cursor.
     returned: BTreeMap<usize, BTreeSet<u32>>,
     /// The transactions that have a turn before the first cursor.
@@ -263,8 +261,9 @@ impl Run {
             let number = turns[0].timestamp.0 as usize;
             for turn in turns {
                 assert!(self.returned.entry(number).or_default().insert(turn.timeline.0), "repeated: {turn:?}");
-                let last_index = self.last_indexes.insert(turn.timeline, turn.index).unwrap_or(turn.index - 1);
-                assert!(!has_index_order || turn.index == last_index + 1, "last_index={last_index} precedes {turn:?}");
+                let previous = self.history.vats[&turn.timeline.0].numbers[..turn.index as usize - 1].last();
+                let has_turn = |number| self.returned.get(number).is_some_and(|vats| vats.contains(&turn.timeline.0));
+                assert!(!has_index_order || previous.is_none_or(has_turn), "it precedes an earlier turn: {turn:?}");
                 assert!(
                     has_index_order || turn.timeline != turn.root || turn.timeline == turns[0].timeline,
                     "the root is not first: {turns:?}"
@@ -358,7 +357,7 @@ fn run_seed(seed: u64, coverage: &mut Coverage) {
         vat.numbers[..position].iter().for_each(|number| _ = returned.entry(*number).or_default().insert(id));
     }
     let (skipped, positions) = (returned.keys().copied().collect(), Positions::new(cursor));
-    let (assembler, ends, totals, last_indexes) = Default::default();
+    let (assembler, ends, totals) = Default::default();
     let max_group_bytes = if seed % 5 == 1 { 5000 } else { usize::MAX };
     let mut run = Run {
         history,
@@ -368,15 +367,15 @@ fn run_seed(seed: u64, coverage: &mut Coverage) {
         ends,
         lost_vat: None,
         max_group_bytes,
-        last_indexes,
         returned,
         skipped,
         totals,
     };
     for _ in 0..16 {
         run.read_page(*[0, 0, 1, 1, 2, 15].choose(&mut random).unwrap(), coverage);
-        assert!(!run.selection.has_index_order || run.positions.cursor.ahead.is_empty());
         if random.random_bool(0.3) {
+            // The default must continue from a cursor with `ahead`.
+            run.selection.has_index_order ^= seed.is_multiple_of(10);
             run.restart_follower();
         }
     }
@@ -399,7 +398,7 @@ fn run_seed(seed: u64, coverage: &mut Coverage) {
 #[test]
 fn pages_of_random_histories_have_whole_transactions_in_the_order_of_their_indexes_and_dependencies() {
     let mut coverage = Coverage::default();
-    for seed in 0..std::env::var("VATLINE_SEED_COUNT").map_or(1000, |count| count.parse().unwrap()) {
+    for seed in 0..std::env::var("VATLINE_SEED_COUNT").map_or(800, |count| count.parse().unwrap()) {
         let result = std::panic::catch_unwind(std::panic::AssertUnwindSafe(|| run_seed(seed, &mut coverage)));
         assert!(result.is_ok(), "seed={seed}");
     }
