@@ -332,7 +332,8 @@ impl Run {
         while let Some(vat) = self.history.vats.iter().find(|(_, vat)| !vat.prepared.is_empty()).map(|(id, _)| *id) {
             self.history.apply_prepared(vat);
         }
-        while self.read_page(0, coverage) > 0 {}
+        // A page can be empty because a split transaction needs a further poll, which `Follower` then makes.
+        while self.read_page(0, coverage) > 0 || self.read_page(0, coverage) > 0 {}
     }
 }
 
