@@ -35,11 +35,11 @@ A position is a hint. The sequencer still executes each call on the true rows an
 
 ## Results
 
-`bench contention --shape item-sale --set rate=5000 --no-burst` from a cold start, on five one-core nodes of a busy machine, once each:
+`bench contention --shape item-sale --set rate=5000 --no-burst` from a cold start, on five one-core nodes of a busy machine:
 
 | Build | Commits per second | Attempts per commit | p99 |
 |---|---|---|---|
-| 0.5.0 | 99 | 17 | Refused |
-| With positions | 4,948 | 1.02 | 54 ms, and 58 in the first second |
+| 0.5.0, once | 99 | 17 | Refused |
+| With positions, four seeds | 4,948 to 5,036 | 1.0 to 1.2 | 34 to 176 ms, and 40 to 786 in the first second |
 
 In the simulator at 60% of the capacity, all of 12 cold starts reach 1.0 attempts. Five first lose up to 0.7 s, because an item's vat is their first sequencer.

@@ -59,7 +59,14 @@ it covers only a collection that all those calls contend for anyway. [Positions]
 
 Zipf transfers are unchanged on three seeds. On a fourth, their burst commits 1,460 a second instead of 2,080, with few conflicts; that was not traced.
 
-On five real one-core nodes of a busy machine, whose cores the generator shared, TPC-C had a capacity of 10,100 a second in one run. It committed 9,500 of an offered 30,000, each kind kept 95% of its share,
-and the former p99 returned after 2.1 s. Its trial at 15,700 a second committed only 4,900 in its one measured second.
+`bench contention --shape tpcc --set rate=7000` on five real one-core nodes, whose cores the generator shared. The machine was busier in the second pair.
+The new build also has other changes since 0.5.0.
+
+| Build | Capacity | Commits at three times that | Lowest share of a kind | Return to the former p99 |
+|---|---|---|---|---|
+| 0.5.0 | 10,450; 5,840 | 4,940; 4,990 | 42%; 43% | Never; never |
+| New | 10,080; 5,230 | 9,490; 3,900 | 95%; 91% | 2.1 s; 1.0 s |
+
+So it recovers, and its capacity has not risen. The second burst missed 90% of the capacity, and the first run's trial at 15,700 a second committed only 4,900 in its one measured second.
 
 **Open.** A one-vat call on a hot row is still an attempt, which costs two to three times a direct commit. That bounds TPC-C's capacity.
