@@ -553,6 +553,7 @@
 - [The search for the record's end kept all idle vats active](record/search-for-end-activates-all-vats.md)
 - [A read error removed turns from the archive's spool](record/spool-read-error.md)
 - [A removed replica discarded its last turns](record/turns-of-removed-replica.md)
+- [An unchanged follower got a timeline's turns out of the order of their indexes](record/turns-out-of-index-order.md)
 - [Nodes uploaded into the mount point of a missing archive volume](record/unmounted-archive-passes-as-empty.md)
 - [A stopped node without a witness blocked a valid cursor](record/unrelated-node-blocks-valid-cursor.md)
 - [Discarded turns were shown as committed, and hid their replacements](record/unverified-turns.md)
