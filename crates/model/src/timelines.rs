@@ -289,8 +289,8 @@ pub trait Timelines {
         false
     }
 
-    /// Fails if every running majority of `replicas` has a disk that is known to be [`crate::DiskPressure::Full`].
-    fn check_disk_space(&self, _replicas: &[NodeId]) -> Result<(), crate::Failure> {
+    /// Fails if every running majority of `replicas` has a disk that is known to have `_pressure`, which is at least `Full`.
+    fn check_disk_space(&self, _replicas: &[NodeId], _pressure: crate::DiskPressure) -> Result<(), crate::Failure> {
         Ok(())
     }
 

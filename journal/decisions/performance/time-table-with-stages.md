@@ -35,3 +35,29 @@ with no violation and no unanswered request. The network runs through tunnels th
 - **A hop loses 3.6 ms at 200,000/s, and half of that is the shard's mailbox and iteration,** during which the shards pause for 0.9 cores per machine. Another 0.5 ms is in the socket.
 - The client's pacing costs 2.5 to 3.2 ms of each request, and that of the responses 1.2 to 1.4.
 - The last were last because of the hot shard: the slowest 1% of purchases spent 216 to 236 ms on their decision, and about 100 on locks.
+
+## After the first changes
+
+ce859568 has shards by default, the sequencer's own shard, the executor's shortcuts, stable leaders and the new policy of streams, but not yet the shorter commit path. The same kind of cluster
+and build, with 5 shards, one run each. No run had a violation.
+
+| | 200,000/s | 300,000/s |
+|---|---|---|
+| Purchase p50 / p99, ms; its limit | 49 / 130; 16 / 36 | 67 / 215; 21 / 43 |
+| Hot purchases per second | 4,655 | 7,134, which is all. 0.5.0 had 572 |
+| Busiest shard, cores | 0.44 | 0.57 |
+| Elections in the run | 218 | 0 |
+
+**A silent zone** at 150,000/s, twice for 15 s: the slowest purchase took 2.17 and 2.13 s, and the p99 was back after 1.4 and 1.8 s. The returns cost 0.46 s, apart from one purchase of 1.89 s, and 0.57 s.
+No call was unanswered or `timeline_unavailable`. The slowest calls waited 1.85 s for votes, which is not traced. [A patch](../../patches/route-failover.patch) that gives up on an outdated route sooner gained nothing in the simulator.
+
+**36 machines** and 8 generators, `--scale 3`, at 4a1982c5, 10 s each, without a violation:
+
+| Offered | 200,000/s | 400,000/s | 600,000/s |
+|---|---|---|---|
+| Purchase p50 / p99, ms | 51 / 161 | 95 / none | 133 / none |
+| Hot purchases per second; in 0.5.0 | 4,708; 4,800 | 5,358 of 9,600; 3,260 | 4,366 of 14,400; 2,020 |
+| Busiest shard, cores | 0.64 | 0.98 | 0.94 |
+| Unanswered | 0 | 4,503 | 44,740 |
+
+So the ceiling has moved on 12 machines and remains on 36, where the hot shard saturates at a lower rate.

@@ -48,8 +48,8 @@ impl Replicator {
     }
 
     /// See [`vatline_model::Timelines::check_disk_space`].
-    pub(super) fn check_majority_space(&self, replicas: &[NodeId]) -> Result<(), Failure> {
-        let is_full = |&node: &NodeId| self.get_disk_space(node).pressure >= DiskPressure::Full;
+    pub(super) fn check_majority_space(&self, replicas: &[NodeId], pressure: DiskPressure) -> Result<(), Failure> {
+        let is_full = |&node: &NodeId| self.get_disk_space(node).pressure >= pressure;
         let usable_count =
             replicas.iter().filter(|node| !is_full(node) && !self.context.peers.is_suspected(**node)).count();
         let Some(&node) = replicas.iter().find(|node| is_full(node)).filter(|_| 2 * usable_count <= replicas.len())
@@ -57,9 +57,12 @@ impl Replicator {
             return Ok(());
         };
         let (node_id, DiskSpace { free_bytes, reserved_bytes, .. }) = (node.host(), self.get_disk_space(node));
+        let is_exhausted = self.get_disk_space(node).pressure == DiskPressure::Exhausted;
+        let served =
+            if is_exhausted { "no call is served" } else { "only queries and calls that delete data are served" };
         let message = format!(
             "the disk of node {node_id} is nearly full: free_bytes={free_bytes}, reserved_bytes={reserved_bytes}. Until it is \
-             enlarged or nodes are added, only queries and calls that delete data are served"
+             enlarged or nodes are added, {served}"
         );
         Err(Failure::new(ErrorCode::Overloaded, message))
     }

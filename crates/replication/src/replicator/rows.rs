@@ -349,8 +349,12 @@ impl Timelines for Replicator {
         self.context.has_full_disks
     }
 
-    fn check_disk_space(&self, replicas: &[vatline_model::NodeId]) -> Result<(), vatline_model::Failure> {
-        self.check_majority_space(replicas)
+    fn check_disk_space(
+        &self,
+        replicas: &[vatline_model::NodeId],
+        pressure: vatline_model::DiskPressure,
+    ) -> Result<(), vatline_model::Failure> {
+        self.check_majority_space(replicas, pressure)
     }
 
     fn is_backlogged(&self, timeline: TimelineId) -> bool {

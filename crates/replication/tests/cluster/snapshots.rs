@@ -222,19 +222,25 @@ fn snapshot_ends_when_the_disk_fills_and_starts_again_when_it_has_room() {
 #[test]
 fn one_full_disk_stops_no_write_and_two_refuse_growth() {
     let (mut cluster, replicas) = (start_cluster(3, 2, use_small_limits), get_nodes(&[1, 2, 3]));
-    let check_space =
-        |cluster: &mut Cluster| vatline_model::Timelines::check_disk_space(cluster.get_replicator(NODE_2), &replicas);
+    let check_space = |cluster: &mut Cluster, pressure| {
+        vatline_model::Timelines::check_disk_space(cluster.get_replicator(NODE_2), &replicas, pressure)
+    };
+    let (full, exhausted) = (vatline_model::DiskPressure::Full, vatline_model::DiskPressure::Exhausted);
     set_free_bytes(&mut cluster, NODE_3, 0);
     cluster.run_for(ms(1_000));
     let last_index = cluster.describe_replica(NODE_3, vatline_model::TimelineId(1)).last_index;
     cluster.wait_for_commits(ms(500));
     assert_eq!(cluster.describe_replica(NODE_3, vatline_model::TimelineId(1)).last_index, last_index);
-    assert_eq!(check_space(&mut cluster), Ok(()));
+    assert_eq!(check_space(&mut cluster, full), Ok(()));
 
     set_free_bytes(&mut cluster, NODE_1, 1 << 30);
     cluster.run_for(ms(1_000));
-    assert!(check_space(&mut cluster).unwrap_err().message.contains("nearly full"));
+    assert!(check_space(&mut cluster, full).unwrap_err().message.contains("nearly full"));
+    assert_eq!(check_space(&mut cluster, exhausted), Ok(()), "a majority still stores deletions");
+    set_free_bytes(&mut cluster, NODE_1, 0);
+    cluster.run_for(ms(1_000));
+    assert!(check_space(&mut cluster, exhausted).unwrap_err().message.contains("no call is served"));
     [NODE_1, NODE_3].into_iter().for_each(|node| set_free_bytes(&mut cluster, node, 20 << 30));
     cluster.verify_replicas();
-    assert_eq!(check_space(&mut cluster), Ok(()));
+    assert_eq!(check_space(&mut cluster, full), Ok(()));
 }

@@ -31,12 +31,12 @@ fn check_disk_space<'a>(
         has_deletion |= row.cells.iter().any(|cell| matches!(cell.write, Write::Put(None)));
         written_bytes += row.cells.iter().map(|cell| cell.get_written_bytes()).sum::<usize>();
     }
-    if has_deletion && written_bytes < MAX_DELETION_WRITE_BYTES {
-        return Ok(());
-    }
+    // An exhausted disk stores no deletion either, and queries would wait behind its entry.
+    let is_deletion = has_deletion && written_bytes < MAX_DELETION_WRITE_BYTES;
+    let pressure = if is_deletion { vatline_model::DiskPressure::Exhausted } else { vatline_model::DiskPressure::Full };
     timelines
         .into_iter()
-        .try_for_each(|timeline| host.timelines.check_disk_space(host.placement.get_replicas(timeline)))
+        .try_for_each(|timeline| host.timelines.check_disk_space(host.placement.get_replicas(timeline), pressure))
 }
 
 impl Executor {
