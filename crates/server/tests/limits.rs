@@ -41,6 +41,7 @@ fn create_cluster() -> (TempDir, Config) {
     let member = MemberConfig { id: NodeId(1), address, failure_domain: String::new() };
     let directory = ClusterDirectory::create(path.path(), &[NodePlan { member, http_address }], None).unwrap();
     let mut config = Config::load(&directory.get_config_path(NodeId(1))).unwrap();
+    config.shard_count = Some(1);
     config.replication.disk_stall_timeout = Duration::from_secs(60);
     (path, config)
 }

@@ -114,6 +114,7 @@ async fn a_stuck_execution_is_aborted_and_its_thread_replaced() {
         NodePlan { member: MemberConfig { id: NodeId(1), address, failure_domain: String::new() }, http_address };
     let directory = ClusterDirectory::create(path.path(), &[node], None).unwrap();
     let mut config = Config::load(&directory.get_config_path(NodeId(1))).unwrap();
+    config.shard_count = Some(1);
     config.execution.background_thread_count = 1;
     let create_engine = ServerOptions::default().create_engine;
     let options = ServerOptions {

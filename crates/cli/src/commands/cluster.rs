@@ -43,7 +43,7 @@ pub struct InitArguments {
     /// A file with one host per line: `HOST[:PORT] [nodes=COUNT] [domain=FAILURE_DOMAIN]`.
     #[arg(long, value_name = "FILE", group = "host_list")]
     hosts_file: Option<PathBuf>,
-    /// A node uses about one core, so run several on a larger host.
+    /// The nodes of one host divide its cores and memory. One node can use all of them.
     #[arg(long, value_name = "COUNT", default_value_t = 1, value_parser = clap::value_parser!(u16).range(1..))]
     nodes_per_host: u16,
     /// The first port on each host. Each node takes two.

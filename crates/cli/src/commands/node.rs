@@ -77,9 +77,9 @@ pub fn run(
     if is_check {
         return Ok(());
     }
+    install_log_subscriber(config.logging);
     let shard_count = config.detect_shard_count();
     config.shard_count = Some(shard_count);
-    install_log_subscriber(config.logging);
     vatline_server::exit_on_read_errors();
     let memory = crate::heap::start_heap_manager(config.get_memory_limit_bytes())?;
     start_worker_thread()?;

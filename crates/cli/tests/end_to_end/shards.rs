@@ -6,6 +6,7 @@ use rustix::process::Signal;
 use serde_json::json;
 use vatline_client::parse_token;
 use vatline_model::admin::stage_times::Stage;
+use vatline_server::config::Config;
 
 use crate::{
     backup::LEDGER_PATH,
@@ -75,6 +76,16 @@ fn new_cluster_starts_with_all_shards_ready() {
         assert_eq!(status["nodes"][node - 1]["active_shard_count"], 3);
         assert_eq!(cluster.send_http(node as u64, "GET", "/ready", b"").unwrap().0, 200);
     }
+}
+
+#[test]
+fn node_has_the_shard_count_of_its_machine_by_default() {
+    let cluster = TestCluster::new();
+    let mut command = cluster.build_command(&["cluster", "start", "--base-port", &reserve_ports(6).to_string()]);
+    assert!(command.env_remove("VATLINE_SHARDS").output().unwrap().status.success());
+    let mut config = Config::load(&cluster.path.join("nodes/1/node.toml")).unwrap();
+    config.shard_count = Some(0);
+    assert_eq!(cluster.run_json(&["status"])["nodes"][0]["active_shard_count"], config.detect_shard_count());
 }
 
 #[test]

@@ -67,6 +67,8 @@ pub async fn run(
         cluster.directory.display()
     );
     let mut config = Config::load(&directory.get_config_path(NodeId(1)))?;
+    // One engine counts the executions for `--reexecute-every`, and an idle node stays small.
+    config.shard_count.get_or_insert(1);
     config.network.are_stacks_public = true;
     if config.http.allowed_origins.is_empty() {
         config.http.allowed_origins.push(AllowedOrigin::Any);
