@@ -34,7 +34,7 @@ use tokio::{
     time::{Instant, sleep, timeout, timeout_at},
 };
 use tokio_rustls::{TlsConnector, client::TlsStream};
-use vatline_link::{ALPN_PROTOCOL, Link, LossMonitor, MAX_WRITE_BYTES, PathConfig, Side};
+use vatline_link::{ALPN_PROTOCOL, Link, MAX_WRITE_BYTES, PathConfig, Side, TrafficMonitor};
 use vatline_model::{
     ErrorCode, Failure, NodeId,
     admin::stage_times::{Stage, StageReport},
@@ -82,7 +82,7 @@ pub(crate) struct Connector {
 pub(crate) struct Dialer {
     tls: Arc<rustls::ClientConfig>,
     datagram_sockets: DatagramSockets,
-    losses: LossMonitor,
+    traffic: TrafficMonitor,
     handshake_times: Mutex<handshake_times::HandshakeTimes>,
 }
 
@@ -97,7 +97,7 @@ impl From<Arc<rustls::ClientConfig>> for Dialer {
         Self {
             tls,
             datagram_sockets: DatagramSockets::default(),
-            losses: LossMonitor::default(),
+            traffic: TrafficMonitor::default(),
             handshake_times: Mutex::default(),
         }
     }
@@ -327,7 +327,7 @@ impl Connection {
 
     /// Performs the TLS handshake, and queues the hello.
     async fn open_stream(self: &Arc<Self>) -> io::Result<(TlsStream<TcpStream>, Option<Arc<DatagramSocket>>)> {
-        let Connector { tls: Dialer { tls, datagram_sockets, losses, handshake_times }, hello, .. } = &*self.connector;
+        let Connector { tls: Dialer { tls, datagram_sockets, traffic, handshake_times }, hello, .. } = &*self.connector;
         let server_name = format!("node-{}.vatline", self.node);
         let name = ServerName::try_from(server_name.clone()).expect("a valid DNS name");
         let dial_address = |address: String| {
@@ -357,7 +357,7 @@ impl Connection {
             datagram_socket = datagram_sockets.register_link(socket.local_addr()?.ip(), link_id, self).ok();
             let side = Side::Dialer { tls: tls.clone(), server_name, address: socket.peer_addr()? };
             let config = PathConfig { link_id, side, max_segment_bytes: vatline_link::get_max_segment_bytes(socket) };
-            self.state.lock().link = Some(Link::new(Instant::now().into(), config, losses.clone()));
+            self.state.lock().link = Some(Link::new(Instant::now().into(), config, traffic.clone()));
         }
         append_frame(&mut self.state.lock().output, hello);
         Ok((stream, datagram_socket))

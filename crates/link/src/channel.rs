@@ -21,9 +21,10 @@ use vatline_model::admin::stage_times::StageTime;
 
 use crate::{
     LinkError,
-    loss::{AcknowledgementDelay, LossMonitor},
+    rate::RateMeter,
     reassembly::Reassembly,
     round_trip::{RoundTrip, get_timestamp_us},
+    traffic::{AcknowledgementDelay, TrafficMonitor},
     transit::TransitMeter,
 };
 
@@ -33,10 +34,6 @@ const MAX_PROBE_COUNT: u32 = 2;
 /// A larger write is cheaper on the stream, where the kernel divides it.
 const MAX_DATAGRAMS_PER_WRITE: usize = 8;
 pub const MAX_RETAINED_BYTES: usize = 64 << 10;
-/// A side that sends more per window uses the stream. That costs less processor time, and on a busy connection TCP finds a
-/// loss from the next segment and sends few bare acknowledgements.
-const MAX_DATAGRAM_BYTES_PER_WINDOW: u64 = 64 << 10;
-const RATE_WINDOW: Duration = Duration::from_millis(100);
 /// While datagrams do not arrive, the interval between probes doubles within these bounds.
 const MIN_RETRY_INTERVAL: Duration = Duration::from_millis(50);
 const MAX_RETRY_INTERVAL: Duration = Duration::from_secs(5);
@@ -95,7 +92,7 @@ pub struct Channel {
     datagram_state: DatagramState,
     round_trip: RoundTrip,
     transit: TransitMeter,
-    losses: LossMonitor,
+    traffic: TrafficMonitor,
     has_unreported_loss: bool,
 
     sent_end: u64,
@@ -104,9 +101,7 @@ pub struct Channel {
     acknowledged_end: u64,
     /// The end of this side's last request.
     request_end: u64,
-    /// The time and `sent_end` at the start of the current rate window.
-    window_start: (Duration, u64),
-    is_busy: bool,
+    rate: RateMeter,
 
     received: Reassembly,
     /// The highest `received_end` that this side has sent.
@@ -129,8 +124,8 @@ pub struct Channel {
 }
 
 impl Channel {
-    pub fn new(losses: LossMonitor) -> Self {
-        Self { losses, ..Self::default() }
+    pub fn new(traffic: TrafficMonitor) -> Self {
+        Self { traffic, ..Self::default() }
     }
 
     /// Returns by how much recent round trips exceed those of the idle path.
@@ -186,7 +181,7 @@ impl Channel {
         payload: &[u8],
         input: &mut BytesMut,
     ) -> Result<bool, LinkError> {
-        self.losses.record_packet();
+        self.traffic.record_packet();
         self.owes_datagram_reply |= header.kind == SegmentKind::Probe;
         if let (SegmentKind::ProbeReply, DatagramState::Failed { .. }) = (header.kind, self.datagram_state) {
             self.datagram_state = DatagramState::Working;
@@ -214,8 +209,8 @@ impl Channel {
 
     /// Sends `data`, which can be empty, and whatever else is due.
     pub fn transmit(&mut self, now: Duration, data: &[u8], paths: &mut impl Paths) {
-        self.update_rate(now);
-        let remaining = if self.is_busy { data } else { self.send_datagrams(now, data, paths) };
+        let is_busy = self.rate.record_write(now, data.len(), &self.traffic);
+        let remaining = if is_busy { data } else { self.send_datagrams(now, data, paths) };
         if mem::take(&mut self.owes_stream_reply) || !remaining.is_empty() {
             self.send_on_stream(now, SegmentKind::Plain, remaining, paths);
         }
@@ -280,7 +275,7 @@ impl Channel {
         // A timeout alone can come from a slow receiver. A repetition that brings new bytes cannot.
         self.has_unreported_loss |= is_repeat && has_delivered;
         if header.reports_loss || (is_repeat && has_delivered) {
-            self.losses.record_loss();
+            self.traffic.record_loss();
         }
         self.overtaken_end = self.overtaken_end.max(if is_repeat { header.sent_end } else { header.payload_offset });
         let retained_start = header.sent_end.saturating_sub(header.retained_bytes.into());
@@ -353,17 +348,8 @@ impl Channel {
             received_end: self.received.end,
             timestamp_us: get_timestamp_us(now),
             echo_us: self.round_trip.take_echo_us(now),
-            acknowledgement_delay: self.losses.get_acknowledgement_delay(),
+            acknowledgement_delay: self.traffic.get_acknowledgement_delay(),
             reports_loss: mem::take(&mut self.has_unreported_loss),
-        }
-    }
-
-    fn update_rate(&mut self, now: Duration) {
-        let (start_time, start_offset) = self.window_start;
-        if now >= start_time + RATE_WINDOW {
-            let window_count = (now - start_time).div_duration_f64(RATE_WINDOW) as u64;
-            self.is_busy = self.sent_end - start_offset > window_count * MAX_DATAGRAM_BYTES_PER_WINDOW;
-            self.window_start = (now, self.sent_end);
         }
     }
 
@@ -375,7 +361,7 @@ impl Channel {
             (self.probe_at, self.timeout_count) = (None, 0);
         } else if self.probe_at.is_none() {
             let round_trip_time = self.round_trip.get_upper_estimate() + TIMER_GRANULARITY;
-            let acknowledgement_delay = self.losses.get_acknowledgement_delay().get_duration();
+            let acknowledgement_delay = self.traffic.get_acknowledgement_delay().get_duration();
             self.probe_at = Some(now + acknowledgement_delay + round_trip_time * (1 << self.timeout_count));
         }
     }

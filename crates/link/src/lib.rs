@@ -14,17 +14,18 @@
 
 mod channel;
 mod link;
-mod loss;
 mod quic;
+mod rate;
 mod reassembly;
 mod round_trip;
 mod socket;
 #[cfg(test)]
 mod tests;
+mod traffic;
 mod transit;
 
 pub use channel::{Channel, Header, Paths, SegmentKind};
 pub use link::{ALPN_PROTOCOL, Link, LinkError, MAX_WRITE_BYTES, PacketKind};
-pub use loss::LossMonitor;
 pub use quic::{MAX_DATAGRAM_BYTES, PathConfig, Side, get_link_id};
 pub use socket::{bind_udp_socket, configure_tcp_socket, get_max_segment_bytes};
+pub use traffic::TrafficMonitor;

@@ -19,7 +19,7 @@ use vatline_model::{
 };
 
 use crate::{
-    Channel, Header, LossMonitor, PathConfig, Paths, SegmentKind,
+    Channel, Header, PathConfig, Paths, SegmentKind, TrafficMonitor,
     channel::MAX_RETAINED_BYTES,
     quic::{Binding, Invitation, QuicPath},
 };
@@ -83,10 +83,10 @@ pub struct Link {
 }
 
 impl Link {
-    pub fn new(now: Instant, config: PathConfig, losses: LossMonitor) -> Self {
+    pub fn new(now: Instant, config: PathConfig, traffic: TrafficMonitor) -> Self {
         Self {
             created_at: now,
-            channel: Channel::new(losses),
+            channel: Channel::new(traffic),
             quic: QuicPath::new(now, config),
             partial_record: BytesMut::new(),
             unsent_records: Vec::new(),
@@ -153,12 +153,27 @@ impl Link {
 
     /// Takes decrypted `bytes` of the TLS connection, and appends the link's next bytes to `input`.
     pub fn handle_stream_bytes(&mut self, now: Instant, bytes: &[u8], input: &mut BytesMut) -> Result<(), LinkError> {
-        self.partial_record.extend_from_slice(bytes);
-        while let Some(record_bytes) = get_frame_length(&self.partial_record) {
+        if self.partial_record.is_empty() {
+            let consumed_bytes = self.handle_records(now, bytes, input)?;
+            self.partial_record.extend_from_slice(&bytes[consumed_bytes..]);
+        } else {
+            let mut records = std::mem::take(&mut self.partial_record);
+            records.extend_from_slice(bytes);
+            let consumed_bytes = self.handle_records(now, &records, input)?;
+            records.advance(consumed_bytes);
+            self.partial_record = records;
+        }
+        Ok(())
+    }
+
+    /// Handles the whole records at the start of `bytes`, and returns their size.
+    fn handle_records(&mut self, now: Instant, bytes: &[u8], input: &mut BytesMut) -> Result<usize, LinkError> {
+        let mut offset = 0;
+        while let Some(record_bytes) = get_frame_length(&bytes[offset..]) {
             if record_bytes > MAX_RECORD_BYTES {
                 return Err(LinkError::OversizedRecord { record_bytes });
             }
-            let Some(record) = self.partial_record[FRAME_HEADER_BYTES..].get(..record_bytes) else { break };
+            let Some(record) = bytes[offset + FRAME_HEADER_BYTES..].get(..record_bytes) else { break };
             match postcard::take_from_bytes(record)? {
                 (Record::Segment(header), payload) => {
                     self.channel.handle_stream_segment(now - self.created_at, header, payload, input)?
@@ -172,9 +187,9 @@ impl Link {
                     self.receive_datagrams(now, input)?;
                 }
             }
-            self.partial_record.advance(FRAME_HEADER_BYTES + record_bytes);
+            offset += FRAME_HEADER_BYTES + record_bytes;
         }
-        Ok(())
+        Ok(offset)
     }
 
     /// Takes a UDP packet from anyone, and appends the link's next bytes to `input`. Returns true if it has delivered or

@@ -12,7 +12,7 @@ use rand::{Rng, SeedableRng, rngs::SmallRng};
 use rustls::pki_types::PrivatePkcs8KeyDer;
 
 use super::*;
-use crate::loss::{AcknowledgementDelay, LOSS_WINDOW_PACKET_COUNT};
+use crate::traffic::{AcknowledgementDelay, LOSS_WINDOW_PACKET_COUNT};
 
 const STEP: Duration = Duration::from_micros(500);
 const LATENCY: Duration = Duration::from_millis(1);
@@ -29,7 +29,7 @@ struct Pair {
     rng: SmallRng,
     now: Instant,
     links: [Link; 2],
-    losses: [LossMonitor; 2],
+    traffic: [TrafficMonitor; 2],
     sent: [Vec<u8>; 2],
     received: [BytesMut; 2],
     /// With the index of the recipient.
@@ -49,7 +49,7 @@ fn get_address(index: usize) -> SocketAddr {
 }
 
 #[allow(deprecated, reason = "nodes use the ring provider")]
-fn create_links(now: Instant, losses: &[LossMonitor; 2]) -> [Link; 2] {
+fn create_links(now: Instant, traffic: &[TrafficMonitor; 2]) -> [Link; 2] {
     let key = rcgen::KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256).unwrap();
     let certificate = rcgen::CertificateParams::new(["node".into()]).unwrap().self_signed(&key).unwrap();
     let mut roots = rustls::RootCertStore::empty();
@@ -65,7 +65,7 @@ fn create_links(now: Instant, losses: &[LossMonitor; 2]) -> [Link; 2] {
         Link::new(
             now,
             PathConfig { link_id: 100 + index as u64, side, max_segment_bytes: SEGMENT_BYTES },
-            losses[index].clone(),
+            traffic[index].clone(),
         )
     })
 }
@@ -73,14 +73,14 @@ fn create_links(now: Instant, losses: &[LossMonitor; 2]) -> [Link; 2] {
 impl Pair {
     fn new(seed: u64) -> Self {
         let now = Instant::now();
-        let losses = Default::default();
-        let mut links = create_links(now, &losses);
+        let traffic = Default::default();
+        let mut links = create_links(now, &traffic);
         links[ACCEPTOR].offer_datagrams();
         Self {
             rng: SmallRng::seed_from_u64(seed),
             now,
             links,
-            losses,
+            traffic,
             sent: Default::default(),
             received: Default::default(),
             arrivals: BTreeMap::new(),
@@ -107,7 +107,7 @@ impl Pair {
     }
 
     fn get_acknowledgement_delays(&self) -> [AcknowledgementDelay; 2] {
-        self.losses.each_ref().map(LossMonitor::get_acknowledgement_delay)
+        self.traffic.each_ref().map(TrafficMonitor::get_acknowledgement_delay)
     }
 
     fn send_bytes(&mut self, sender: usize, byte_count: usize) {
@@ -239,7 +239,7 @@ fn loss_shortens_the_timers_of_both_sides_for_one_window() {
     pair.drop_counts = [1, 0];
     pair.run_exchanges(1);
     assert_eq!(pair.get_acknowledgement_delays(), [AcknowledgementDelay::Short; 2]);
-    (10..LOSS_WINDOW_PACKET_COUNT).for_each(|_| pair.losses.iter().for_each(LossMonitor::record_packet));
+    (10..LOSS_WINDOW_PACKET_COUNT).for_each(|_| pair.traffic.iter().for_each(TrafficMonitor::record_packet));
     pair.run_exchanges(10);
     assert_eq!(pair.get_acknowledgement_delays(), [AcknowledgementDelay::Long; 2]);
 }
@@ -265,7 +265,7 @@ fn loss_that_a_later_packet_reveals_costs_one_round_trip() {
 #[test]
 fn uses_tcp_while_udp_is_blocked_and_returns_to_it_later() {
     let connected_pair = Pair::connect();
-    connected_pair.losses.iter().for_each(LossMonitor::record_loss);
+    connected_pair.traffic.iter().for_each(TrafficMonitor::record_loss);
     for mut pair in [Pair::new(0), connected_pair] {
         pair.max_packet_bytes = 0;
         assert!(pair.run_exchanges(1) < Duration::from_millis(100));

@@ -27,7 +27,13 @@ use vatline_model::prefetch::prefetch_bytes;
 /// The distance between size classes, and the alignment of their blocks.
 const CLASS_BYTES: usize = 16;
 /// The classes reach the arenas of QuickJS, which have 4 KiB and a header.
-const CLASS_COUNT: usize = 264;
+const SMALL_CLASS_COUNT: usize = 264;
+/// Larger classes hold TLS records, frames and log batches. Like mimalloc's, there are four from each power of two to the next.
+const LARGE_CLASS_BASE_BYTES: usize = 4 << 10;
+const MAX_BLOCK_BYTES: usize = 128 << 10;
+const CLASS_COUNT: usize = SMALL_CLASS_COUNT + 4 * (MAX_BLOCK_BYTES / LARGE_CLASS_BASE_BYTES).ilog2() as usize;
+/// A large class keeps at most this many times the limit of a small one, with no further block.
+const LARGE_LIMIT_FACTOR: usize = 4;
 /// The most that one thread keeps in one class.
 const MAX_CLASS_BYTES: usize = 64 << 10;
 /// A class also keeps at most the memory budget divided by this, and one block. That is about 1/200 of it for each thread.
@@ -142,7 +148,12 @@ impl BlockStack {
     /// `block` must be an unused allocation of this stack's class.
     #[inline]
     unsafe fn push_block(&self, block: *mut u8, block_bytes: usize) -> bool {
-        let has_space = self.byte_count.get() < CLASS_LIMIT_BYTES.load(Ordering::Relaxed);
+        let limit_bytes = CLASS_LIMIT_BYTES.load(Ordering::Relaxed);
+        let has_space = if block_bytes <= SMALL_CLASS_COUNT * CLASS_BYTES {
+            self.byte_count.get() < limit_bytes
+        } else {
+            self.byte_count.get() + block_bytes <= LARGE_LIMIT_FACTOR * limit_bytes
+        };
         if has_space {
             // SAFETY: every class has the size and the alignment of a pointer.
             unsafe { block.cast::<*mut u8>().write(self.top.replace(block)) };
@@ -173,13 +184,23 @@ impl ThreadCache {
 
 #[inline]
 fn find_class(layout: Layout) -> Option<usize> {
-    let class = layout.size().wrapping_sub(1) / CLASS_BYTES;
+    let last_offset = layout.size().wrapping_sub(1);
+    let class = if last_offset < SMALL_CLASS_COUNT * CLASS_BYTES {
+        last_offset / CLASS_BYTES
+    } else {
+        let exponent = (last_offset / LARGE_CLASS_BASE_BYTES).ilog2() as usize;
+        SMALL_CLASS_COUNT + 4 * exponent + (last_offset >> exponent) / (LARGE_CLASS_BASE_BYTES / 4) - 4
+    };
     (class < CLASS_COUNT && layout.align() <= CLASS_BYTES).then_some(class)
 }
 
 #[inline]
 fn get_class_layout(class: usize) -> Layout {
-    Layout::from_size_align((class + 1) * CLASS_BYTES, CLASS_BYTES).expect("a class is small")
+    let byte_count = match class.checked_sub(SMALL_CLASS_COUNT) {
+        None => (class + 1) * CLASS_BYTES,
+        Some(index) => ((5 + index % 4) * (LARGE_CLASS_BASE_BYTES / 4)) << (index / 4),
+    };
+    Layout::from_size_align(byte_count, CLASS_BYTES).expect("a class is small")
 }
 
 // SAFETY: a layout with a class is always backed by a mimalloc block of that class's layout, and any other layout by a
@@ -264,6 +285,17 @@ mod tests {
     }
 
     #[test]
+    fn each_size_has_the_smallest_class_that_holds_it() {
+        let find_size_class = |size| find_class(Layout::array::<u8>(size).unwrap());
+        for size in 1..=MAX_BLOCK_BYTES {
+            let class = find_size_class(size).unwrap();
+            assert!(get_class_layout(class).size() >= size, "size={size}");
+            assert!(class == 0 || get_class_layout(class - 1).size() < size, "size={size}");
+        }
+        assert_eq!([MAX_BLOCK_BYTES + 1, isize::MAX as usize].map(find_size_class), [None; 2]);
+    }
+
+    #[test]
     fn stacks_of_a_thread_take_a_small_part_of_the_budget() {
         const BUDGET_BYTES: usize = 256 << 20;
         limit_stacks(BUDGET_BYTES);
@@ -276,7 +308,7 @@ mod tests {
 
     #[test]
     fn contents_survive_resizing_across_classes_and_threads() {
-        let sizes = (1..2 * CLASS_COUNT * CLASS_BYTES).step_by(7);
+        let sizes = (1..2 * SMALL_CLASS_COUNT * CLASS_BYTES).step_by(7).chain((1..2 * MAX_BLOCK_BYTES).step_by(4093));
         let create_buffer = |size: usize| {
             let mut buffer = vec![size as u8; size];
             buffer.reserve_exact(size % 5000);

@@ -34,7 +34,6 @@ use crate::{
 
 /// How long a graceful stop waits for leaderships to be handed over and for HTTP requests to finish.
 const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(5);
-const MAX_KEPT_FRAME_BYTES: usize = 2 << 20;
 
 /// What the HTTP threads and the embedding program send to the host.
 pub enum HostInput {
@@ -66,8 +65,6 @@ struct Host {
     has_stored_replica: bool,
     /// The flags of the [`SecretsState`] that the shards have last been told.
     secrets_flags: [bool; 3],
-    /// The buffer in which a frame gets [`SHARD_FRAME_TAG`].
-    addressed_frame: Vec<u8>,
     /// Operator requests that are answered once the transport is no longer borrowed.
     requests: Vec<(ConnectionId, u64, HostRequest)>,
     reports: Reports,
@@ -85,11 +82,8 @@ impl Outlet for Host {
         } else if sender.shard_index() == 0 && recipient.shard_index() == 0 {
             self.transport.send_frame(recipient, frame);
         } else {
-            self.addressed_frame.extend([SHARD_FRAME_TAG, sender.shard_index(), recipient.shard_index()]);
-            self.addressed_frame.extend_from_slice(frame);
-            self.transport.send_frame(recipient.host(), &self.addressed_frame);
-            self.addressed_frame.clear();
-            self.addressed_frame.shrink_to(MAX_KEPT_FRAME_BYTES);
+            let prefix = [SHARD_FRAME_TAG, sender.shard_index(), recipient.shard_index()];
+            self.transport.send_prefixed_frame(recipient.host(), &prefix, frame);
         }
     }
 

@@ -105,7 +105,6 @@ impl HostPlan {
             members: BTreeSet::new(),
             has_stored_replica: false,
             secrets_flags: [false; 3],
-            addressed_frame: Vec::new(),
             requests: Vec::new(),
             reports,
             inbox: waker.create_inbox(),

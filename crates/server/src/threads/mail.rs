@@ -27,6 +27,8 @@ const MAX_QUEUED_REQUEST_BYTES: usize = 32 << 20;
 /// exceed a limit, and must not cause the refusal of small ones.
 const SIZE_CLASS_BOUNDS: [usize; 2] = [16 << 10, 1 << 20];
 const SIZE_CLASS_COUNT: usize = SIZE_CLASS_BOUNDS.len() + 1;
+/// The most that an empty batch reserves for its frames.
+const MAX_RESERVED_BYTES: usize = 128 << 10;
 
 /// Frames in one buffer, each with its sender or its recipient.
 #[derive(Default)]
@@ -39,6 +41,12 @@ impl FrameBatch {
     pub fn push_frame(&mut self, peer: NodeId, frame: &[u8]) {
         self.bytes.extend_from_slice(frame);
         self.lengths.push((peer, frame.len()));
+    }
+
+    /// Leaves an empty batch that holds as much without growing.
+    pub fn take_frames(&mut self) -> Self {
+        let bytes = Vec::with_capacity(self.bytes.len().next_power_of_two().min(MAX_RESERVED_BYTES));
+        mem::replace(self, Self { bytes, lengths: Vec::with_capacity(self.lengths.len()) })
     }
 
     pub fn get_byte_count(&self) -> usize {
@@ -177,7 +185,14 @@ impl Mailbox {
             for (total_bytes, byte_count) in self.request_bytes.iter().zip(batch.request_bytes) {
                 total_bytes.fetch_add(byte_count, Ordering::Relaxed);
             }
-            self.inbox.send_input(Mail::Batch(mem::take(batch), Instant::now()));
+            let requests =
+                Vec::with_capacity(batch.requests.len().min(MAX_RESERVED_BYTES / size_of::<QueuedRequest>()));
+            let batch = InputBatch {
+                frames: batch.frames.take_frames(),
+                requests: mem::replace(&mut batch.requests, requests),
+                request_bytes: mem::take(&mut batch.request_bytes),
+            };
+            self.inbox.send_input(Mail::Batch(batch, Instant::now()));
         }
     }
 

@@ -65,7 +65,7 @@ impl Outlet for ShardLoop {
 
     fn flush(&mut self, now: Instant, client_interval: Duration) {
         if !self.frames.is_empty() || !self.responses.is_empty() {
-            let (frames, responses) = (mem::take(&mut self.frames), mem::take(&mut self.responses));
+            let (frames, responses) = (self.frames.take_frames(), mem::take(&mut self.responses));
             let response_bytes = mem::take(&mut self.response_bytes);
             self.mailbox().charge_responses(response_bytes);
             self.host_inbox.send_input(Output::Batch {

@@ -3,7 +3,7 @@
 use std::{collections::BTreeSet, io, net::SocketAddr, time::Instant};
 
 use mio::{Interest, Registry, Token, net::UdpSocket};
-use vatline_link::{LossMonitor, bind_udp_socket, get_link_id};
+use vatline_link::{TrafficMonitor, bind_udp_socket, get_link_id};
 use vatline_model::ConnectionId;
 
 use super::{Role, Transport, clients::is_backlogged, get_index};
@@ -15,7 +15,7 @@ pub(super) struct Datagrams {
     /// `None` if the port is taken. Everything then travels on TCP.
     pub socket: Option<UdpSocket>,
     pub is_readable: bool,
-    pub losses: LossMonitor,
+    pub traffic: TrafficMonitor,
     /// The `link_deadline` and the id of each connection that has one.
     pub timers: BTreeSet<(Instant, u64)>,
 }
@@ -27,7 +27,7 @@ impl Datagrams {
             .and_then(|mut socket| registry.register(&mut socket, DATAGRAM_TOKEN, Interest::READABLE).map(|()| socket));
         let socket =
             result.inspect_err(|error| tracing::warn!(%address, %error, "cannot bind the UDP port; using only TCP"));
-        Self { socket: socket.ok(), is_readable: false, losses: LossMonitor::default(), timers: BTreeSet::new() }
+        Self { socket: socket.ok(), is_readable: false, traffic: TrafficMonitor::default(), timers: BTreeSet::new() }
     }
 }
 

@@ -478,7 +478,7 @@ impl Transport {
         self.connections.insert(Connection {
             id,
             role,
-            stream: FramedStream::new(socket, tls, id.0, side, self.datagrams.losses.clone()),
+            stream: FramedStream::new(socket, tls, id.0, side, self.datagrams.traffic.clone()),
             operator_digest: None,
             remote_address,
             created_at: self.now,

@@ -200,16 +200,21 @@ impl Transport {
 
     /// Queues `frame`, and dials `node` if necessary. The frame is lost if the connection fails or is too far behind.
     pub fn send_frame(&mut self, node: NodeId, frame: &[u8]) {
+        self.send_prefixed_frame(node, &[], frame);
+    }
+
+    /// Like [`Self::send_frame`], for the concatenation of `prefix` and `frame`.
+    pub fn send_prefixed_frame(&mut self, node: NodeId, prefix: &[u8], frame: &[u8]) {
         let now = self.now;
         let peer = self.peers.get_or_insert(node, now);
         let queue = match peer.active {
             Some(id) => self.connections[get_index(id)].prepare_peer_output(self.stored_version.get_version()),
             None => &mut peer.pending,
         };
-        if queue.len() >= MAX_QUEUED_BYTES || frame.len() > MAX_PEER_FRAME_BYTES {
+        if queue.len() >= MAX_QUEUED_BYTES || prefix.len() + frame.len() > MAX_PEER_FRAME_BYTES {
             self.report.peer_frames_dropped_total += 1;
         } else {
-            queue.push_frame(frame);
+            queue.push_frame(prefix, frame);
             self.report.peer_frames_sent_total += 1;
         }
         if let Some(id) = peer.active {

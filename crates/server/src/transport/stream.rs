@@ -9,7 +9,7 @@ use std::{
 use bytes::{Buf, BytesMut};
 use mio::net::TcpStream;
 use serde::{Serialize, de::DeserializeOwned};
-use vatline_link::{ALPN_PROTOCOL, Link, LinkError, LossMonitor, MAX_WRITE_BYTES, PacketKind, PathConfig, Side};
+use vatline_link::{ALPN_PROTOCOL, Link, LinkError, MAX_WRITE_BYTES, PacketKind, PathConfig, Side, TrafficMonitor};
 use vatline_model::client::{FRAME_HEADER_BYTES, append_frame, get_frame_length};
 
 /// The most ciphertext that waits inside rustls, and thereby the size of one `writev`.
@@ -52,8 +52,10 @@ pub struct FrameQueue {
 }
 
 impl FrameQueue {
-    pub fn push_frame(&mut self, body: &[u8]) {
-        self.bytes.extend_from_slice(&(body.len() as u32).to_le_bytes());
+    /// The frame is the concatenation of `prefix` and `body`.
+    pub fn push_frame(&mut self, prefix: &[u8], body: &[u8]) {
+        self.bytes.extend_from_slice(&((prefix.len() + body.len()) as u32).to_le_bytes());
+        self.bytes.extend_from_slice(prefix);
         self.bytes.extend_from_slice(body);
     }
 
@@ -98,8 +100,8 @@ pub struct FramedStream {
     pub output: FrameQueue,
     pub link: Option<Box<Link>>,
     pub is_link_due: bool,
-    /// The link's id, side and loss monitor, until the TLS handshake shows whether there is a link.
-    link_setup: Option<(u64, Side, LossMonitor)>,
+    /// The link's id, side and traffic monitor, until the TLS handshake shows whether there is a link.
+    link_setup: Option<(u64, Side, TrafficMonitor)>,
     /// What the link has put on the TLS connection.
     link_output: FrameQueue,
     /// Plaintext that starts at a frame boundary. It grows as bytes arrive, never by an announced length.
@@ -125,7 +127,13 @@ impl FramedStream {
         let _ = socket2::SockRef::from(&self.socket).set_tcp_quickack(false);
     }
 
-    pub fn new(socket: TcpStream, mut tls: rustls::Connection, link_id: u64, side: Side, losses: LossMonitor) -> Self {
+    pub fn new(
+        socket: TcpStream,
+        mut tls: rustls::Connection,
+        link_id: u64,
+        side: Side,
+        traffic: TrafficMonitor,
+    ) -> Self {
         tls.set_buffer_limit(Some(MAX_CIPHERTEXT_BYTES));
         Self {
             socket,
@@ -133,7 +141,7 @@ impl FramedStream {
             output: FrameQueue::default(),
             link: None,
             is_link_due: false,
-            link_setup: Some((link_id, side, losses)),
+            link_setup: Some((link_id, side, traffic)),
             link_output: FrameQueue::default(),
             input: BytesMut::new(),
             input_allocation_bytes: 0,
@@ -194,11 +202,11 @@ impl FramedStream {
     }
 
     fn start_link(&mut self, now: Instant) {
-        let Some((link_id, side, losses)) = self.link_setup.take_if(|_| !self.tls.is_handshaking()) else { return };
+        let Some((link_id, side, traffic)) = self.link_setup.take_if(|_| !self.tls.is_handshaking()) else { return };
         if self.tls.alpn_protocol() == Some(ALPN_PROTOCOL) {
             vatline_link::configure_tcp_socket(&self.socket);
             let max_segment_bytes = vatline_link::get_max_segment_bytes(&self.socket);
-            self.link = Some(Box::new(Link::new(now, PathConfig { link_id, side, max_segment_bytes }, losses)));
+            self.link = Some(Box::new(Link::new(now, PathConfig { link_id, side, max_segment_bytes }, traffic)));
         }
     }
 

@@ -558,8 +558,8 @@ fn spare_capacity_counts_toward_the_client_buffer_limit() {
     let (Endpoint { mut transport, .. }, _clients) = connect_idle_clients(4);
     for (_, connection) in &mut transport.connections {
         // The second frame doubles the capacity.
-        connection.stream.output.push_frame(&[0; 100_000]);
-        connection.stream.output.push_frame(&[0; 10_000]);
+        connection.stream.output.push_frame(&[], &[0; 100_000]);
+        connection.stream.output.push_frame(&[], &[0; 10_000]);
     }
     for (max_bytes, expected_count) in [(450_000, 2), (120_000, 1)] {
         transport.config.max_client_buffer_bytes = max_bytes;
@@ -658,7 +658,7 @@ fn ciphertext_for_a_full_socket_counts_as_buffered() {
     let (Endpoint { mut transport, .. }, _clients) = connect_idle_clients(1);
     let stream = &mut transport.connections[0].stream;
     while !stream.tls.wants_write() {
-        stream.output.push_frame(&[0; 100_000]);
+        stream.output.push_frame(&[], &[0; 100_000]);
         stream.write_socket(Instant::now(), |_, _, _| {}).unwrap();
     }
     assert!(stream.output.is_empty());

@@ -6,7 +6,7 @@ use std::{collections::VecDeque, time::Duration};
 use bytes::{Buf, BytesMut};
 use rand::Rng;
 use rustc_hash::FxHashMap;
-use vatline_link::{Channel, Header, LossMonitor, MAX_DATAGRAM_BYTES, Paths};
+use vatline_link::{Channel, Header, MAX_DATAGRAM_BYTES, Paths, TrafficMonitor};
 use vatline_model::NodeId;
 
 use super::{Cluster, Event, random_streams::Component};
@@ -38,7 +38,7 @@ pub struct PacketNetwork {
     pub data_packet_count: u64,
     /// Bare acknowledgements, probes and their replies.
     pub transport_packet_count: u64,
-    losses: FxHashMap<Host, LossMonitor>,
+    traffic: FxHashMap<Host, TrafficMonitor>,
     ends: FxHashMap<Route, LinkEnd>,
 }
 
@@ -84,7 +84,7 @@ impl Paths for Outgoing {
 impl PacketNetwork {
     fn get_end(&mut self, route: Route) -> &mut LinkEnd {
         self.ends.entry(route).or_insert_with(|| {
-            let channel = Channel::new(self.losses.entry(route.0).or_default().clone());
+            let channel = Channel::new(self.traffic.entry(route.0).or_default().clone());
             let mut end = LinkEnd { channel, ..LinkEnd::default() };
             end.channel.enable_datagrams();
             end

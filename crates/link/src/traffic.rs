@@ -1,12 +1,13 @@
-//! Chooses how long an acknowledgement may wait for data to share its packet.
+//! What the links of a process share: its recent losses, and the bytes that it has sent.
 //!
-//! The repair of a lost packet starts only after that time. A short one costs packets for every exchange, and a long one
-//! costs latency for every loss, so the choice follows the loss rate. One link carries too few packets to measure it.
+//! The losses choose how long an acknowledgement may wait for data to share its packet. The repair of a lost packet
+//! starts only after that time. A short one costs packets for every exchange, and a long one costs latency for every loss.
+//! One link carries too few packets to measure the loss rate.
 
 use std::{
     sync::{
         Arc,
-        atomic::{AtomicU32, Ordering::Relaxed},
+        atomic::{AtomicU32, AtomicU64, Ordering::Relaxed},
     },
     time::Duration,
 };
@@ -34,14 +35,15 @@ impl AcknowledgementDelay {
     }
 }
 
-/// The recent losses of all links of a process. Its clones share their state.
+/// Its clones share their state.
 #[derive(Clone, Default)]
-pub struct LossMonitor {
+pub struct TrafficMonitor {
     /// The packets that must still arrive before the last loss is forgotten.
     remaining_packet_count: Arc<AtomicU32>,
+    sent_bytes: Arc<AtomicU64>,
 }
 
-impl LossMonitor {
+impl TrafficMonitor {
     pub(crate) fn record_loss(&self) {
         self.remaining_packet_count.store(LOSS_WINDOW_PACKET_COUNT, Relaxed);
     }
@@ -50,10 +52,16 @@ impl LossMonitor {
         let _ = self.remaining_packet_count.fetch_update(Relaxed, Relaxed, |count| count.checked_sub(1));
     }
 
+    /// Returns the earlier total of all links.
+    pub(crate) fn record_write(&self, byte_count: usize) -> u64 {
+        self.sent_bytes.fetch_add(byte_count as u64, Relaxed)
+    }
+
+    pub(crate) fn has_recent_loss(&self) -> bool {
+        self.remaining_packet_count.load(Relaxed) > 0
+    }
+
     pub(crate) fn get_acknowledgement_delay(&self) -> AcknowledgementDelay {
-        match self.remaining_packet_count.load(Relaxed) {
-            0 => AcknowledgementDelay::Long,
-            _ => AcknowledgementDelay::Short,
-        }
+        if self.has_recent_loss() { AcknowledgementDelay::Short } else { AcknowledgementDelay::Long }
     }
 }
