@@ -85,18 +85,43 @@ others leave unused.
   stale placement. The simulator now routes requests as the server does.
 - `vatline-faults local --shards 3,2,1` and `--shards 3,2,2` had no violation in one run each, over 15 kinds of fault. Each restart there can change a count.
 - `VATLINE_SHARDS=2` runs any test of real processes on shards.
-  Its first run found what the fault tests had not: `rotate` compared shards with hosts, and so refused to run while one node was down. Some tests that name the
-  files of the first shard also fail there. Until all pass, the default count stays 1.
+  Its first run found what the fault tests had not: `rotate` compared shards with hosts, and so refused to run while one node was down. Some tests name the
+  files of the first shard, so tests pin their counts.
+
+## The default
+
+A node uses five eighths of its cores for shards, rounded to the nearest count.
+
+| Measurement | Result |
+|---|---|
+| 12 cores, `--peer-mix --find-max` | 3 nodes of 3 shards reached 130,000/s, and 9 nodes of one shard 115,000/s. So 4 cores get 3 shards |
+| 12 machines of 8 cores at 200,000/s | Purchases took 70 ms with 3 shards, and 67 and 84 ms with 6, whose threads waited 1.2 cores in run queues. With 3, one shard saturated at 300,000/s |
+| The profile of 3 nodes of 2 shards at 40,000/s | Shards 61%; sockets 15%; logs 12%; checkpoints and the heap 12% |
+
+The earlier rule of three quarters left 2 of 8 cores to threads that need 3.
+
+An upgrade of 3 nodes with 6,000 vats to three shards each, under 3,000 transactions/s, took 69 s for its 4,608 moves, and a data directory grew from 487 to 989 MiB (one run, at 49b502cf).
+A full disk stops a node, and all would fill at the same time. So the detected count rises only if the disk has space for a copy of the data directory.
+
+## What shards cost
+
+At 49b502cf: `bench furlong --peer-mix --scale 0.1 --duration 6`, three alternating runs, without LTO and with data on tmpfs. The nodes and the generator shared 4 cores of a machine with a load
+average of about 30. So this shows costs and no capacity, and pacing differs between the rows. The ranges are per transaction.
+
+| Nodes × shards | Rate | CPU, µs | Socket writes | Log syncs | Purchase p50, ms |
+|---|---|---|---|---|---|
+| 3 × 1 | 1,000/s | 607 to 772 | 3.5 to 3.8 | 2.1 to 2.4 | 1.9 to 3.9 |
+| 3 × 2 | 1,000/s | 747 to 1,075 | 3.6 to 4.0 | 2.4 to 2.7 | 2.3 to 5.1 |
+| 6 × 1 | 1,000/s | 780 to 955 | 4.6 to 4.8 | 2.6 to 2.8 | 2.2 to 3.9 |
+| 3 × 1 | 15,000/s | 98 to 114 | 0.4 to 0.7 | 0.2 to 0.3 | 9.5 to 15.1 |
+| 3 × 2 | 15,000/s | 176 to 193 | 1.1 to 1.4 | 0.6 to 0.8 | 6.8 to 9.5 |
+| 6 × 1 | 15,000/s | 133 to 198 | 1.3 to 2.3 | 0.4 to 0.9 | 7.0 to 20.5 |
+
+Two shards cost about as much as two processes, with fewer writes. A load that one shard can serve takes more CPU time on two, because their batches are smaller.
+An idle node used 0.35% of a core and 40 MiB with one shard, and 1.15% and 51 MiB with six.
 
 ## Open work
 
-The speed of shards has not been measured. The following comes from reading the code.
-
-- **The default.** It is `DEFAULT_COUNT` in `server/src/shard_count.rs`. Local members already divide the cores and the memory. `vatline dev` must then set one shard
-  itself, and so must the tests that `.cargo/config.toml` does not reach: those of the npm package, and those that embed a `Server`, which does not read the variable.
-  No test consolidates several nodes of a machine online.
-- **Shared packets.** The sockets' thread has a `Pacer`, but that follows only its own utilization. Below 50% it writes as soon as any shard flushes, and the shards'
-  flushes are not aligned. So it can write as often as separate processes would. Delaying its writes by the shards' pause would add a second wait to every trip.
-  Ending all pauses of a host at multiples of one interval would not, and is the first thing to try.
+- **Disk space.** Only an increase of the detected count checks it, and only at the start. Moves within a host should wait while its disk lacks space.
 - **Reserved cores.** `has_core_per_node` counts nodes, although each shard reserves a core.
 - **Queued frames.** `MAX_QUEUED_FRAME_BYTES` is 32 MiB for each shard, whatever the memory budget.
