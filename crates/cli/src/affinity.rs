@@ -160,3 +160,51 @@ mod tests {
         assert_eq!(reserve().map(|reservation| reservation.core), Some(4));
     }
 }
+
+#[allow(unsafe_code)]
+pub fn create_experiment() -> impl FnMut() + Send + 'static {
+    use vatline_server::experiment::Switch;
+    let (cores, _) = list_cores().unwrap();
+    let mut previous = [0; 3];
+    move || {
+        let values @ [slices, pin, idle] = [Switch::Slices, Switch::Pin, Switch::Idle].map(Switch::get_value);
+        if std::mem::replace(&mut previous, values) == values {
+            return;
+        }
+        let threads: Vec<_> = fs::read_dir("/proc/self/task")
+            .unwrap()
+            .flatten()
+            .filter_map(|entry| {
+                let id = Pid::from_raw(entry.file_name().to_str()?.parse().ok()?)?;
+                Some((id, fs::read_to_string(entry.path().join("comm")).ok()?.trim_end().to_owned()))
+            })
+            .collect();
+        let shard_count = threads.iter().filter(|(_, name)| name.starts_with("shard-")).count();
+        for (id, name) in &threads {
+            let shard_index = name.strip_prefix("shard-").and_then(|index| index.parse::<usize>().ok());
+            let mut set = CpuSet::new();
+            let allowed = match (shard_index, &name[..]) {
+                _ if pin == 0 || shard_count == 0 || shard_count + 2 > cores.len() => &cores[..],
+                (Some(index), _) => &cores[cores.len() - 1 - index..][..1],
+                (_, "protocol") => &cores[cores.len() - 1 - shard_count..][..1],
+                _ => &cores[..cores.len() - 1 - shard_count],
+            };
+            allowed.iter().for_each(|&core| set.set(core));
+            let _ = sched_setaffinity(Some(*id), &set);
+            if ["checkpoint", "compaction", "heap"].contains(&&name[..]) {
+                let parameters = libc::sched_param { sched_priority: 0 };
+                let policy = if idle > 0 { libc::SCHED_IDLE } else { libc::SCHED_OTHER };
+                unsafe { libc::sched_setscheduler(id.as_raw_pid(), policy, &raw const parameters) };
+            }
+            let slice_us = match &name[..] {
+                _ if slices == 0 => 0,
+                "log-sync" => 100,
+                "protocol" if shard_count > 0 => 200,
+                "protocol" => slices,
+                _ if shard_index.is_some() => slices,
+                _ => 0,
+            };
+            let _ = set_time_slice(*id, Duration::from_micros(slice_us));
+        }
+    }
+}

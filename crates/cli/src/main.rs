@@ -149,6 +149,7 @@ fn parse_arguments() -> Arguments {
 
 fn main() -> ExitCode {
     vatline_server::raise_file_descriptor_limit();
+    vatline_server::experiment::start_switch_reader(affinity::create_experiment());
     match run_command(parse_arguments().command) {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) if output::is_closed_output(&error) => ExitCode::SUCCESS,

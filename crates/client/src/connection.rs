@@ -472,7 +472,9 @@ impl Connection {
                 let mut state = self.state.lock();
                 if !state.output.is_empty() {
                     let now = Instant::now().into();
-                    write_time = pacer.get_write_time(now).filter(|_| !state.is_node_idle());
+                    write_time = pacer.get_write_time(now).filter(|_| {
+                        !state.is_node_idle() && !vatline_link::experiment::Switch::NoClientPacing.is_enabled()
+                    });
                     if write_time.is_none() {
                         pacer.record_write(now, state.link.as_ref().map_or(Duration::ZERO, Link::get_queueing_delay));
                         std::mem::swap(&mut output, &mut state.output);

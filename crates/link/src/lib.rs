@@ -13,6 +13,7 @@
 //! - Every buffer has a maximum, whatever the other side sends.
 
 mod channel;
+pub mod experiment;
 mod link;
 mod quic;
 mod rate;

@@ -33,7 +33,8 @@ impl RateMeter {
             let window_count = (now - self.window_start).div_duration_f64(WINDOW) as u64;
             let is_process_busy = process_bytes - self.initial_process_bytes > window_count * MAX_PROCESS_BYTES;
             let is_busy = self.byte_count > window_count * MAX_LINK_BYTES
-                || (is_process_busy
+                || (!crate::experiment::Switch::Datagrams.is_enabled()
+                    && is_process_busy
                     && self.write_count >= window_count * MIN_WRITE_COUNT
                     && !traffic.has_recent_loss());
             *self = Self { window_start: now, initial_process_bytes: process_bytes, is_busy, ..Self::default() };

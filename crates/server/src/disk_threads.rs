@@ -147,6 +147,9 @@ fn commit_log(mut log: LogWriter, receiver: &mpsc::Receiver<(Instant, LogBatch)>
         let duration = synced_at - started_at;
         inbox.send_input(Input::LogSynced { durable_sequence, duration, byte_count, queue_time, synced_at });
         batches.clear();
+        if let Some(gap) = crate::experiment::Switch::SyncGapUs.get_duration() {
+            thread::sleep(gap.saturating_sub(duration));
+        }
     }
     Ok(())
 }

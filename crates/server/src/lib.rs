@@ -72,3 +72,4 @@ pub use process::{
 };
 pub use secrets::{Rotation, SalvagePermit, Secrets, format_secrets_file_name};
 pub use server::{EngineFactory, Server, ServerHandle, ServerOptions, check_listen_address};
+pub use vatline_link::experiment;

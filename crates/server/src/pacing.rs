@@ -8,6 +8,7 @@
 //! - Without a backlog it flushes at once, and then pauses for the shortest time that keeps its utilization at the
 //!   target. So a node with little load never waits, and only a nearly saturated one takes the longest pauses.
 
+use crate::experiment::Switch;
 use std::time::{Duration, Instant};
 
 /// The pause interval grows up to [`BUSY_PAUSE_INTERVAL`] to reach this utilization.
@@ -46,6 +47,7 @@ pub struct Pacer {
     interval_start: Option<Instant>,
     has_flushed_log: bool,
     paused_time: Duration,
+    pub is_network: bool,
 }
 
 impl Pacer {
@@ -59,6 +61,7 @@ impl Pacer {
             interval_start: None,
             has_flushed_log: false,
             paused_time: Duration::ZERO,
+            is_network: false,
         }
     }
 
@@ -75,6 +78,9 @@ impl Pacer {
         self.backlog_start = has_backlog.then(|| self.backlog_start.unwrap_or(self.iteration_start));
         let elapsed = now - *self.interval_start.get_or_insert(self.iteration_start);
         let interval = self.backlog_start.map_or(Duration::ZERO, |start| {
+            if let Some(interval) = Switch::FlushUs.get_duration() {
+                return interval;
+            }
             ((now - start) / BACKLOG_AGE_RATIO)
                 .max(self.pause_interval)
                 .clamp(MIN_BACKLOG_INTERVAL, MAX_BACKLOG_INTERVAL)
@@ -82,7 +88,10 @@ impl Pacer {
         if elapsed >= interval {
             (self.interval_start, self.has_flushed_log) = (None, false);
             Flush::All
-        } else if elapsed >= interval / 2 && !std::mem::replace(&mut self.has_flushed_log, true) {
+        } else if !Switch::NoHalfLog.is_enabled()
+            && elapsed >= interval / 2
+            && !std::mem::replace(&mut self.has_flushed_log, true)
+        {
             Flush::Log
         } else {
             Flush::Nothing
@@ -90,11 +99,11 @@ impl Pacer {
     }
 
     /// Ends the iteration, and sleeps if the loop is busy.
-    pub fn pause_thread(&mut self) {
+    pub fn pause_thread(&mut self, sleep: impl FnOnce(Duration)) {
         let now = Instant::now();
         let pause = self.end_iteration(now);
         if !pause.is_zero() {
-            std::thread::sleep(pause);
+            sleep(pause);
             self.paused_time += now.elapsed();
         }
     }
@@ -119,7 +128,14 @@ impl Pacer {
                 .clamp(self.pause_interval.saturating_sub(decrease), self.pause_interval + PAUSE_INTERVAL_STEP);
             (self.window_start, self.busy_time) = (now, Duration::ZERO);
         }
+        if let Some(pause) = (if self.is_network { Switch::NetPauseUs } else { Switch::ShardPauseUs }).get_duration() {
+            self.pause_interval = pause;
+        }
         if self.backlog_start.is_some() { Duration::ZERO } else { self.pause_interval.saturating_sub(duration) }
+    }
+
+    pub fn has_backlog(&self) -> bool {
+        self.backlog_start.is_some()
     }
 
     /// Returns true if a short pause does not bring the utilization down to the target.
@@ -130,6 +146,9 @@ impl Pacer {
     /// Returns the minimum time between two writes to a client. Unlike a peer's, a client's wait is paid only once per
     /// transaction.
     pub fn get_client_interval(&self) -> Duration {
+        if let Some(interval) = Switch::ClientIntervalUs.get_duration() {
+            return interval;
+        }
         MAX_CLIENT_INTERVAL.min(self.pause_interval * CLIENT_INTERVAL_FACTOR)
     }
 }

@@ -153,6 +153,7 @@ impl BlockStack {
             self.byte_count.get() < limit_bytes
         } else {
             self.byte_count.get() + block_bytes <= LARGE_LIMIT_FACTOR * limit_bytes
+                && !vatline_server::experiment::Switch::NoLargeReuse.is_enabled()
         };
         if has_space {
             // SAFETY: every class has the size and the alignment of a pointer.

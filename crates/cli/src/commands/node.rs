@@ -84,7 +84,7 @@ pub fn run(
     let memory = crate::heap::start_heap_manager(config.get_memory_limit_bytes())?;
     start_worker_thread()?;
     tracing::info!(memory_limit_bytes = memory.get_limit_bytes(), shard_count, "starting");
-    if is_reserving_core {
+    if is_reserving_core && std::env::var_os("VATLINE_SWITCH_FILE").is_none() {
         #[cfg(target_os = "linux")]
         crate::affinity::start_affinity_manager(shard_count)?;
     }

@@ -28,6 +28,10 @@ impl WritePacer {
 
     pub fn record_write(&mut self, now: Instant, queueing_delay: Duration) {
         self.interval = MAX_INTERVAL.min(queueing_delay * INTERVAL_FACTOR);
+        if vatline_link::experiment::Switch::SoftPacing.is_enabled() {
+            let excess = queueing_delay.saturating_sub(Duration::from_millis(4));
+            self.interval = MAX_INTERVAL.min((queueing_delay / 2).max(excess * 4));
+        }
         let start = self.full_at.unwrap_or(now).clamp(now, now + self.interval * BURST_WRITE_COUNT);
         self.full_at = Some(start + self.interval);
     }

@@ -35,6 +35,9 @@ impl RequestSampler {
         if request_id.is_multiple_of(SAMPLE_PERIOD)
             && let Some(queued_at) = self.unanswered_queue_times.remove(&request_id).filter(|_| is_counted)
         {
+            let totals = &vatline_link::experiment::ROUND_TRIPS;
+            totals[0].fetch_add(queued_at.elapsed().as_micros() as u64, std::sync::atomic::Ordering::Relaxed);
+            totals[1].fetch_add(1, std::sync::atomic::Ordering::Relaxed);
             self.stage_times[Stage::ClientRoundTrip].record_items(1, queued_at.elapsed());
         }
     }

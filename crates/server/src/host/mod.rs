@@ -150,7 +150,8 @@ impl Host {
                 self.transport.flush();
                 return Ok(());
             }
-            pacer.pause_thread();
+            pacer.is_network = shards.get_count() > 1;
+            pacer.pause_thread(std::thread::sleep);
             self.paused_time = pacer.get_paused_time();
             let timeout = shards.prepare_to_wait();
             let is_waiting = !timeout.is_zero() && self.inbox.prepare_to_wait();

@@ -26,7 +26,7 @@ use vatline_model::{
         stage_times::{Stage, StageTimes},
     },
 };
-use vatline_node::{Effect, FrameError, Node};
+use vatline_node::{CheckpointJob, Effect, FrameError, Node};
 use vatline_storage::{DataDirectory, LogBatch, LogHandle};
 
 use self::{
@@ -103,6 +103,7 @@ pub struct Shard {
     inbox: Inbox,
     inputs: Vec<Input>,
     batches: Vec<LogBatch>,
+    checkpoint: Option<CheckpointJob>,
     disk: DiskThreads,
     export: ReplyThread,
     hardware_probe: HardwareProbe,
@@ -175,7 +176,7 @@ impl Shard {
         self.release_held_requests();
         self.poll_confirmations(outlet);
         self.answer_server_requests(outlet);
-        self.run_node(pacer, outlet);
+        self.run_node(pacer, outlet)?;
         self.store_startup_state()?;
         if !self.has_reported_replica && self.node.has_stored_replica() {
             self.has_reported_replica = true;
@@ -228,17 +229,21 @@ impl Shard {
         self.disk.join();
     }
 
-    fn run_node(&mut self, pacer: &mut Pacer, outlet: &mut impl Outlet) {
-        let Self { node, clock, batches, .. } = self;
-        let mut checkpoint = None;
-        let mut perform = |effect: Effect<'_>| match effect {
+    /// Lends the node to `drive`, with the function that performs its effects. Log batches and checkpoints are only collected.
+    fn drive_node<T>(
+        &mut self,
+        outlet: &mut impl Outlet,
+        drive: impl FnOnce(&mut Node, &mut dyn FnMut(Effect<'_>)) -> T,
+    ) -> T {
+        let Self { node, batches, checkpoint, .. } = self;
+        drive(node, &mut |effect| match effect {
             Effect::SendFrame { peer, frame } => outlet.send_frame(self.id, peer, frame),
             Effect::Respond { connection, response } => {
                 self.sampler.record_response(connection, &response);
                 outlet.send_response(connection, response);
             }
             Effect::AppendLog(batch) => batches.push(batch),
-            Effect::ApplyCheckpoint(job) => checkpoint = Some(job),
+            Effect::ApplyCheckpoint(job) => *checkpoint = Some(job),
             Effect::ReadStore(job) => self.disk.read_store(job, self.inbox.clone()),
             Effect::ExportRows { connection, request_id, job } => {
                 self.export.start_job(&self.inbox, connection, request_id, move || {
@@ -260,30 +265,55 @@ impl Shard {
                 }
             }
             Effect::ClearCopyFlag => self.disk.clear_copy_flag(),
-        };
-        let has_backlog = node.run_turns(clock.read_now(), &mut perform);
-        let now = Instant::now();
-        match pacer.choose_flush(now, has_backlog) {
+        })
+    }
+
+    /// Runs a few turns without a flush. Returns true if more are ready.
+    pub fn run_turns(&mut self, outlet: &mut impl Outlet) -> bool {
+        let now = self.clock.read_now();
+        self.drive_node(outlet, |node, perform| node.run_turns(now, perform))
+    }
+
+    /// Sleeps for `timeout`, or until a thread of the shard sends an input.
+    pub fn wait_for_input(&mut self, timeout: Duration) {
+        if self.inbox.prepare_to_wait() {
+            std::thread::park_timeout(timeout);
+        }
+    }
+
+    fn run_node(&mut self, pacer: &mut Pacer, outlet: &mut impl Outlet) -> anyhow::Result<()> {
+        let has_backlog = self.run_turns(outlet);
+        match pacer.choose_flush(Instant::now(), has_backlog) {
             Flush::Nothing => {}
-            Flush::Log => node.flush_log(perform),
+            Flush::Log => self.drive_node(outlet, |node, perform| node.flush_log(perform)),
             Flush::All => {
-                node.flush_outputs(clock.advance_to(now), perform);
-                let flushed_at = Instant::now();
-                self.report.shard_flushes_total += 1;
-                self.stage_times[Stage::RequestIteration] += self.unflushed.requests.finish_items(flushed_at);
-                self.stage_times[Stage::FrameIteration] += self.unflushed.frame_bytes.finish_items(flushed_at);
-                self.stage_times[Stage::LogIteration] += self.unflushed.synced_records.finish_items(flushed_at);
-                // Sockets come first, because a follower's round trip and sync take longer than the local sync. A busy
-                // node is itself a follower in every flush, and has many sockets to write.
-                if pacer.is_busy() {
-                    batches.drain(..).for_each(|batch| self.disk.append_log(batch));
+                if crate::experiment::Switch::LateSync.is_enabled() {
+                    self.handle_inputs(outlet)?;
                 }
-                outlet.flush(flushed_at, pacer.get_client_interval());
+                self.flush_outputs(pacer, outlet);
             }
         }
-        batches.drain(..).for_each(|batch| self.disk.append_log(batch));
-        self.capture_schedule.poll_capture(clock.advance_to(now), node, &self.disk.archive, checkpoint.is_some());
+        self.batches.drain(..).for_each(|batch| self.disk.append_log(batch));
+        let (now, checkpoint) = (self.clock.advance_to(Instant::now()), self.checkpoint.take());
+        self.capture_schedule.poll_capture(now, &mut self.node, &self.disk.archive, checkpoint.is_some());
         checkpoint.into_iter().for_each(|job| self.disk.apply_checkpoint(job));
+        Ok(())
+    }
+
+    fn flush_outputs(&mut self, pacer: &Pacer, outlet: &mut impl Outlet) {
+        let now = self.clock.advance_to(Instant::now());
+        self.drive_node(outlet, |node, perform| node.flush_outputs(now, perform));
+        let flushed_at = Instant::now();
+        self.report.shard_flushes_total += 1;
+        self.stage_times[Stage::RequestIteration] += self.unflushed.requests.finish_items(flushed_at);
+        self.stage_times[Stage::FrameIteration] += self.unflushed.frame_bytes.finish_items(flushed_at);
+        self.stage_times[Stage::LogIteration] += self.unflushed.synced_records.finish_items(flushed_at);
+        // Sockets come first, because a follower's round trip and sync take longer than the local sync. A busy
+        // node is itself a follower in every flush, and has many sockets to write.
+        if pacer.is_busy() {
+            self.batches.drain(..).for_each(|batch| self.disk.append_log(batch));
+        }
+        outlet.flush(flushed_at, pacer.get_client_interval());
     }
 
     /// Stores what the next start must know before it reads the data.

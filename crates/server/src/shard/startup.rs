@@ -109,6 +109,7 @@ impl ShardPlan {
             capture_schedule: Default::default(),
             inputs: Vec::new(),
             batches: Vec::new(),
+            checkpoint: None,
             log: log.get_handle(),
             record: RecordService::new(config.cluster_id.clone(), inbox.clone(), record.get_store()),
             disk: DiskThreads::start(&config, log, store, record, &inbox)?,

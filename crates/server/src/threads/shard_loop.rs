@@ -124,6 +124,17 @@ impl ShardLoop {
         let (mut mail, mut requests, mut pacer) = (Vec::new(), VecDeque::new(), Pacer::new(Instant::now()));
         loop {
             pacer.begin_iteration(Instant::now());
+            if crate::experiment::Switch::CallsFirst.is_enabled() && !pacer.has_backlog() {
+                self.mailbox().inbox.take_inputs(&mut mail);
+                for mail in &mut mail {
+                    let Mail::Batch(batch, sent_at) = mail else { break };
+                    requests.extend(batch.requests.drain(..).map(|request| (*sent_at, request)));
+                }
+                if !requests.is_empty() {
+                    self.handle_requests(shard, &mut requests);
+                    shard.run_turns(self);
+                }
+            }
             shard.handle_inputs(self)?;
             self.mailbox().inbox.take_inputs(&mut mail);
             for mail in mail.drain(..) {
@@ -141,9 +152,14 @@ impl ShardLoop {
                     Mail::Stop => return Ok(()),
                 }
             }
-            self.handle_requests(shard, &mut requests);
+            if !crate::experiment::Switch::CallsFirst.is_enabled() || pacer.has_backlog() {
+                self.handle_requests(shard, &mut requests);
+            }
             shard.run_iteration(&mut pacer, self)?;
-            pacer.pause_thread();
+            pacer.pause_thread(|pause| match crate::experiment::Switch::SyncEndsPause.is_enabled() {
+                true => shard.wait_for_input(pause),
+                false => thread::sleep(pause),
+            });
             let timeout = if requests.is_empty() {
                 shard.prepare_to_wait()
             } else if self.can_handle_request() {
