@@ -22,7 +22,8 @@ These are the components of the recorded turns, without the edges of messages. T
 | 128 callers that pay between 3 vats | 8,846 | 936 | 98 |
 | The same between 8 vats | 16,506 | 1,338 | 96 |
 
-So groups are small until the cluster is overloaded, and nothing bounds them. They were not measured on many machines.
+So groups are small until the cluster is overloaded, and nothing bounds them. They were not measured on many machines. After 10,000/s for 3 s, the default
+returned 39,186 turns in 2.4 s, all in order and whole, in pages of up to 3,855. With `index_order: false` it took 2.6 s, and 630 turns followed a later one.
 
 | For a group that exceeds the node's memory | Verdict |
 |---|---|
@@ -32,4 +33,4 @@ So groups are small until the cluster is overloaded, and nothing bounds them. Th
 | Fail, and name the two options | Chosen. The follower stops until its program sets `whole_transactions` or `index_order` to false. Neither has a bound, and both continue from the same cursor |
 
 **Tests.** The random histories of `follower` check the order, also up to an oversized group, and continue after it with `index_order: false`. `record_transactions.rs` of `cli` checks
-the order through faults. The fault tests check it in their second read of the record, and again compare the totals of counters.
+the order through faults. The fault tests check it in their second read of the record, and again compare the totals of counters. No test on real processes reaches `max_group_bytes`.
