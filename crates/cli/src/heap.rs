@@ -140,11 +140,12 @@ fn fault_in_reserve(byte_count: usize) {
     /// Two fill a chunk. Smaller blocks would fit into gaps, and miss the unused chunks that other sizes take next.
     const BLOCK_BYTES: usize = 12 << 20;
 
-    let allocate_block = |_| std::hint::black_box(Vec::<u8>::with_capacity(BLOCK_BYTES));
+    // SAFETY: any size is valid. The global allocator would give each block a mapping of its own.
+    let allocate_block = |_| unsafe { libmimalloc_sys::mi_malloc(BLOCK_BYTES) };
     let blocks: Vec<_> = (0..2 * byte_count / CHUNK_BYTES).map(allocate_block).collect();
-    let chunk_indexes: std::collections::BTreeSet<_> =
-        blocks.iter().map(|block| block.as_ptr().addr() / CHUNK_BYTES).collect();
-    drop(blocks);
+    let chunk_indexes: std::collections::BTreeSet<_> = blocks.iter().map(|block| block.addr() / CHUNK_BYTES).collect();
+    // SAFETY: each block is null or from `mi_malloc`, and is freed once.
+    blocks.into_iter().for_each(|block| unsafe { libmimalloc_sys::mi_free(block) });
     let list_pages = |index| (index * CHUNK_BYTES..(index + 1) * CHUNK_BYTES).step_by(HUGE_PAGE_BYTES);
     for address in chunk_indexes.into_iter().flat_map(list_pages) {
         let page = std::ptr::without_provenance_mut(address);

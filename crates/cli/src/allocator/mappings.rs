@@ -8,8 +8,9 @@ use std::{
 
 use mimalloc::MiMalloc;
 
-/// A larger block would fragment the heap. See `journal/decisions/performance/efficiency.md`.
-const MAX_HEAP_BLOCK_BYTES: usize = 16 << 20;
+/// A larger block would fragment the heap, and stay resident for a while after another thread has freed it. See
+/// `journal/bugs/memory/freed-results-stay-resident.md`.
+const MAX_HEAP_BLOCK_BYTES: usize = 8 << 20;
 const MIN_PAGE_BYTES: usize = 4096;
 
 /// Passes the other blocks to mimalloc.
