@@ -380,6 +380,7 @@
 - [A flipped bit in the last log write lost a commit](disks/corrupt-last-log-write.md)
 - [A node refused its current data after its boot record was damaged](disks/damaged-boot-record-refuses-data.md)
 - [A deleted surplus shard made its node count as unreachable](disks/deleted-shard-blocks-rollback.md)
+- [On exhausted disks, a deletion stops the queries of its vat](disks/deletion-on-exhausted-disks-stops-queries.md)
 - [A disk error named no file, or ended the node with SIGABRT](disks/disk-error-messages.md)
 - [An empty disk confirmed an old copy](disks/empty-disk-confirms-old-copy.md)
 - [An empty disk confirmed an old copy with unreplicated vats](disks/empty-disk-confirms-unreplicated-copy.md)
@@ -431,6 +432,7 @@
 - [The engines of many shards filled the memory budget for good](memory/engines-of-shards-exhaust-memory.md)
 - [An execution within the limits was `overloaded` forever](memory/execution-overloaded-forever.md)
 - [One query that timed out made its node refuse every large call](memory/expired-query-keeps-its-room.md)
+- [Freed results of 15 MB keep a node above its memory budget](memory/freed-results-stay-resident.md)
 - [HTTP watches held results, their JSON and threads outside every limit](memory/http-watch-results.md)
 - [Calls that read many long keys exceeded the memory budget](memory/long-read-keys-exceed-budget.md)
 - [After the return of a lost vat, queued handlers kept the memory that they waited for](memory/queued-handlers-keep-vats-active.md)

@@ -166,6 +166,7 @@
 
 ## streams
 
+- [The hot shard on 36 machines](streams/hot-shard-on-36-machines.md)
 - [The sequencer orders first, and then predicts](streams/positions.md)
 - [Why the hot object stopped at 5,000 purchases/s](streams/sequencer-ceiling.md)
 - [The sequencer's cost per call](streams/sequencer-cost.md)

@@ -82,3 +82,5 @@ But run 7 committed less than run 8, and run 3 was stable without the change, so
    [its roofline](sequencer-cost.md#open) concludes too.
 2. At 600,000/s a member costs 125 to 270 µs, and a batch has 7. That state was not profiled, so refusals and retries are not excluded as its cause.
 3. A simulation of a saturated sequencer among busy peers, and then the change above.
+
+9f3a3dac, in the history of the main branch, keeps a sequencer with a backlog from counting as degraded.
