@@ -316,7 +316,7 @@ pub trait Timelines {
     /// Tells the failure detector how many running nodes this one reaches only through a third.
     fn set_cut_link_count(&mut self, _cut_link_count: u32) {}
 
-    /// Tells the failure detector whether this node is a hub or a relay.
+    /// Tells the failure detector whether this node is a hub, a relay, or a sequencer with a backlog.
     fn set_serving_cluster(&mut self, _is_serving_cluster: bool) {}
 
     /// Returns the time since the Unix epoch: `now.wall`, unless the clocks of the peers show that it is wrong.

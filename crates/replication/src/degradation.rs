@@ -70,7 +70,7 @@ impl HealthReport {
 #[derive(Default)]
 pub(crate) struct DegradationDetector {
     pub report: HealthReport,
-    /// It is a hub or a relay. That load is messages, which the operation rate does not show.
+    /// It is a hub, a relay, or a sequencer with a backlog. The operation rate does not show their messages and executions.
     pub is_serving_cluster: bool,
     /// It can execute nothing. That is a fact and no measurement, so it needs no window and no comparison.
     pub is_code_missing: bool,

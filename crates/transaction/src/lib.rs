@@ -332,8 +332,11 @@ impl Transactions {
             }
         }
         let has_deferred_requests = !self.inputs.requests.is_empty();
-        let has_backlog =
-            has_deferred_requests || self.executor.has_ready_work() || self.sequencers.has_ready_work(&self.leaders);
+        let has_sequencer_backlog = self.sequencers.has_ready_work(&self.leaders);
+        if has_sequencer_backlog {
+            self.services.router.record_sequencer_backlog(host.now.monotonic);
+        }
+        let has_backlog = has_deferred_requests || self.executor.has_ready_work() || has_sequencer_backlog;
         self.interrupted_at = has_backlog.then_some(host.now.monotonic);
         let mut context = Context { host, services: &mut self.services, leaders: &mut self.leaders };
         self.migrations.run_step(&mut self.executor, &mut context, has_backlog);

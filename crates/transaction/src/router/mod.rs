@@ -36,6 +36,8 @@ pub(crate) struct Router {
     pub detours: Detours,
     pub processes: Processes,
     pub relays: Relays,
+    /// Until this monotonic time, the node counts as busy because a sequencer had a backlog.
+    sequencer_busy_until: Duration,
     hints: FxHashMap<TimelineId, Hint>,
     probes: BTreeMap<TimelineId, Probe>,
     /// The start time tells a probe from an earlier one of the same timeline.
@@ -58,6 +60,7 @@ impl Router {
             incarnation,
             condition: Condition::default(),
             relays: Relays::new(node, settings, random.random()),
+            sequencer_busy_until: Duration::ZERO,
             random,
             timeouts: Timeouts::new(settings, Duration::ZERO, SyncTimes::default(), 0),
             detours: Detours::default(),
@@ -110,6 +113,14 @@ impl Router {
         self.processes.remove_node(node);
     }
 
+    /// Records that a run has ended with submissions that a sequencer could have executed. That load would move with the
+    /// leadership, so the stalls that it causes must not degrade the node.
+    pub fn record_sequencer_backlog(&mut self, now: Duration) {
+        /// Longer than an iteration of a saturated node, which can empty the queue before it reads the next submissions.
+        const BUSY_DURATION: Duration = Duration::from_millis(500);
+        self.sequencer_busy_until = now + BUSY_DURATION;
+    }
+
     /// Updates the timeouts and the relays.
     pub fn advance_time(&mut self, host: &mut Host, settings: &Settings) {
         self.timeouts.update(
@@ -126,7 +137,7 @@ impl Router {
         while let Some(node) = detector.poll_degraded_node() {
             self.hints.retain(|_, hint| hint.leader != node);
         }
-        host.timelines.set_serving_cluster(self.relays.has_role());
+        host.timelines.set_serving_cluster(self.relays.has_role() || host.now.monotonic < self.sequencer_busy_until);
         host.timelines.set_cut_link_count(self.detours.count_cut_links());
         self.relays.advance_time(host, &mut self.detours);
     }
