@@ -323,7 +323,9 @@ async def check_product():
             until = time.strftime("%FT%TZ", time.gmtime(time.time() - monotonic() + cut))
             restores.append(check_restore(backups[0][0], cut - 1.2, "--archive", archive, "--until", until))
     for error in filter(None, await asyncio.gather(*restores, return_exceptions=True)):
-        report_problem("restore", repr(error))
+        # Around a fault, a time has no cut. session_load.py checks the candidate that this refusal names.
+        if "do not agree on a cut" not in str(error):
+            report_problem("restore", repr(error))
     return not PROBLEMS, f"expected no violation; got {dict(collections.Counter(PROBLEMS)) or 'none'}"
 
 run_script(check_product)

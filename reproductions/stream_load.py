@@ -241,7 +241,7 @@ async def inject_faults(cluster, cells, phase, generator):
         elif fault == "deploy":
             version += 1
             root = cluster.root
-            await cluster.deploy_source(SOURCE.replace("VERSION = 1", f"VERSION = {version}").replace("version = 1", f"version = {version}"), requires_success=False)
+            await cluster.deploy_source(SOURCE.replace("VERSION = 1", f"VERSION = {version}").replace("nextMigrations = { 1", f"migrations = {{ {version}"), requires_success=False)
             cluster.root = root
 
 

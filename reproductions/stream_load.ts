@@ -1,4 +1,4 @@
-// The application of random_programs.py: an interpreter whose reads steer its later steps. Deploys replace VERSION.
+// The application of stream_load.py: an interpreter whose reads steer its later steps. Deploys replace VERSION.
 import { Counter, Persistent, PersistentList, PersistentMap, create, destroy, facet, getRefStatus, revoke, send, tryCall } from "vatline";
 
 const VERSION = 1;
@@ -9,7 +9,6 @@ function evaluateOperand(state: any, [kind, base, modulus]: any) {
 }
 
 export class Cell extends Persistent {
-  static version = 1;
   scaledSerial = 0;
   x: any = 0;
   y: any = 0;
@@ -21,7 +20,7 @@ export class Cell extends Persistent {
   child: any = null;
   grant: any = null;
   padding = "";
-  protected migrate(fromVersion: number) { this.scaledSerial = (this.scaledSerial / fromVersion) * VERSION; }
+  static nextMigrations = { 1() { this.scaledSerial = (this.scaledSerial / (VERSION - 1)) * VERSION; } };
 
   run0(refs: any, program: any) { return this.runProgram({ hash: 1, serial: 0 }, refs, program); }
   run1(refs: any, program: any) { return this.run0(refs, program); }
