@@ -188,6 +188,14 @@ def check_pages(operations, state, pages, findings):
             if page["error"][0] not in ("timeline_unavailable", "overloaded", "timeout"):
                 findings.add_finding("follower error", page)
             continue
+        if "complete_until" not in page:
+            # The client of release 0.5.0 gets single turns, in the order of their indexes.
+            for turn in page["turns"]:
+                if (turn[0], turn[1]) in positions or turn[1] > 1 and (turn[0], turn[1] - 1) not in positions:
+                    findings.add_finding("turn is repeated or out of order", turn)
+                positions.add((turn[0], turn[1]))
+                transactions |= {turn[7]: turn[2]} if turn[6] in ("runCall", "markGroup") and not turn[4] else {}
+            continue
         for transaction, turns in itertools.groupby(page["turns"], lambda turn: turn[2]):
             turns = list(turns)
             _, _, _, time, error, participants, method, tag, _, _ = turns[0]
@@ -212,7 +220,7 @@ def check_pages(operations, state, pages, findings):
                     if serial != last_serials[object_id] + 1 or (serial, value) not in logs:
                         findings.add_finding("record omits, reorders or invents a write", (turn, last_serials[object_id]))
                     last_serials[object_id] = serial
-        complete_until = max(complete_until, page.get("complete_until") or "")
+        complete_until = max(complete_until, page["complete_until"] or "")
     return transactions
 
 

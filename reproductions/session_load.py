@@ -2,7 +2,8 @@
 """Saturates a cluster through the Node.js client under faults, moves, deploys and backups, and judges the history with session_checker.py.
 
 Most calls have numbered ids and return `undefined`. A second client repeats some, or asks for their outcomes.
---upgrade BINARY starts on release 0.5.0, and kills all its nodes under load and during a backfill. --corrupt 1 also tests the checker.
+--upgrade BINARY starts on release 0.5.0, and kills all its nodes under load and during a backfill. --mixed-seconds first replaces them one by one.
+--write-delay-us makes a kill lose the last writes. --corrupt 1 also tests the checker. VATLINE_CLIENT_MODULE can name the client of 0.5.0.
 """
 import argparse
 import asyncio
@@ -27,7 +28,7 @@ from session_checker import INFINITY, Findings, add_selected_items, check_copy, 
 
 parser = argparse.ArgumentParser(description=__doc__)
 for name, default in dict(nodes=5, vats=12, accounts=16, workers=200, seconds=40, seed=1, hot=0.3, hot_count=2, multi=0.4, queries=0.25, selections=0.05, large=0.0005, interval=2.5,
-                          shards="1,2,3", memory_mib=2048, configuration="", upgrade="", archive=0, follower=1, corrupt=0, restores=1,
+                          shards="1,2,3", memory_mib=2048, configuration="", upgrade="", mixed_seconds=0.0, write_delay_us=0, read_delay_us=0, archive=0, follower=1, corrupt=0, restores=1,
                           faults="kill,kill,kill_majority,kill_all,pause,pause,isolate,isolate,split,output,input,cut_link,loss,terminate,empty_disk,full_disk",
                           operations="move,move,deploy,backup").items():
     parser.add_argument("--" + name.replace("_", "-"), type=type(default), default=default)
@@ -42,6 +43,15 @@ def build_source(version, is_previous_release=False):
     migrations = (f"static version = {version}; migrate(fromVersion: number) {{ if (fromVersion < 2) this.versions.push(2); }}" if is_previous_release
                   else f"static migrations = {{ {functions} }};")
     return SCRIPT_PATH.with_suffix(".ts").read_text().replace("VERSION = 1", f"VERSION = {version}").replace("// MIGRATIONS", migrations * (version > 1))
+
+
+def draw_environment():
+    environment = {"VATLINE_SHARDS": random.choice(OPTIONS.shards.split(","))}
+    if OPTIONS.write_delay_us or OPTIONS.read_delay_us:
+        if not (path := WORK_DIRECTORY / "slow_reads.so").exists():
+            run_shell(f"cc -shared -fPIC -o {path} {SCRIPT_PATH.with_name('slow_reads.c')}")
+        environment |= dict(LD_PRELOAD=path, WRITE_DELAY_US=OPTIONS.write_delay_us // random.choice([1, 1, 30]), READ_DELAY_US=OPTIONS.read_delay_us)
+    return environment
 
 
 class Run:
@@ -72,7 +82,7 @@ class Run:
 
     def restart_node(self, node_id):
         if random.random() < 0.3:
-            self.cluster.node_environments[node_id] = {"VATLINE_SHARDS": random.choice(OPTIONS.shards.split(","))}
+            self.cluster.node_environments[node_id] = draw_environment()
         self.cluster.start_node(node_id)
 
     async def inject_fault(self, kind, duration):
@@ -177,7 +187,7 @@ class Run:
 async def check_product():
     random.seed(OPTIONS.seed)
     gc.disable()
-    cluster = harness.Cluster(OPTIONS.upgrade or BINARY, {}, {node_id: {"VATLINE_SHARDS": random.choice(OPTIONS.shards.split(","))} for node_id in range(1, OPTIONS.nodes + 1)})
+    cluster = harness.Cluster(OPTIONS.upgrade or BINARY, {}, {node_id: draw_environment() for node_id in range(1, OPTIONS.nodes + 1)})
     run = Run(cluster)
     await cluster.run_command("cluster", "init", "--hosts", ",".join(map(cluster.get_address, range(1, OPTIONS.nodes + 1))))
     for directory in map(cluster.get_node_directory, range(1, OPTIONS.nodes + 1)):
@@ -208,6 +218,10 @@ async def check_product():
         await asyncio.sleep(random.choice([0, 0, 2]))
         metrics = await cluster.sum_transaction_metrics()
         print("before the upgrade:", {name: count for name, count in metrics.items() if re.search("prepared$|prepared_count|opened_streams", name)})
+        for node_id in cluster.node_ids if OPTIONS.mixed_seconds else ():
+            cluster.binary = BINARY
+            cluster.start_node(node_id)
+            await asyncio.sleep(OPTIONS.mixed_seconds)
         await cluster.upgrade_binary(signal.SIGKILL)
         run.counts["upgrade"] += 1
     follower = OPTIONS.follower and await run.start_client("follow", cluster)
