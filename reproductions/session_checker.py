@@ -183,6 +183,7 @@ def check_pages(operations, state, pages, findings):
     """Returns the transaction of each tag that the follower got."""
     transactions, positions, last_serials, complete_until = {}, set(), collections.Counter(), ""
     totals, logs = collections.Counter(), {(serial, tag) for account in state for serial, tag in account["log"]}
+    stored_traces = {tag: trace for account in state for tag, trace in account["traces"]}
     for page in pages:
         if "error" in page:
             if page["error"][0] not in ("timeline_unavailable", "overloaded", "timeout"):
@@ -206,6 +207,11 @@ def check_pages(operations, state, pages, findings):
             if method in ("runCall", "markGroup") and not error and isinstance(tag, int):
                 if transactions.setdefault(tag, transaction) != transaction or False in map(get_verdict, operations[tag]["attempts"]):
                     findings.add_finding("record has a second or aborted call", (turns, operations[tag]))
+                operation = operations[tag]
+                trace = stored_traces.get(tag) or next((attempt[4] for attempt in operation["attempts"] if attempt[3] == "ok" and isinstance(attempt[4], list)), ())
+                for index, serial in zip(operation.get("read", ()), trace[len(operation.get("written", ())):]):
+                    if serial and state[index]["log"][serial - 1][1] not in transactions:
+                        findings.add_finding("transaction precedes a write that it has read", (turns, operation, index, serial))
             if method == "receiveTag" and tag not in transactions:
                 findings.add_finding("message precedes its sender", turns)
             for turn in turns:
@@ -222,6 +228,21 @@ def check_pages(operations, state, pages, findings):
                     last_serials[object_id] = serial
         complete_until = max(complete_until, page["complete_until"] or "")
     return transactions
+
+
+def check_followed_writes(accounts, pages, has_whole_transactions, findings):
+    """The pages must have each write of `accounts` once, and in the order of its account."""
+    followed, page_indexes = collections.defaultdict(list), {}
+    for page_index, page in enumerate(pages):
+        if "error" in page and page["error"][0] not in ("timeline_unavailable", "overloaded", "timeout"):
+            findings.add_finding("follower error", page)
+        for turn in page.get("turns", ()):
+            if page_indexes.setdefault(turn[2], page_index) != page_index and has_whole_transactions:
+                findings.add_finding("page has part of a transaction", turn)
+            for object_id, serial, tag in turn[8]:
+                followed[object_id].append([serial, tag])
+    if sorted(followed.values()) != sorted(account["log"] for account in accounts if account["log"]):
+        findings.add_finding("record omits, reorders or invents a write", (sum(map(len, followed.values())), sum(account["serial"] for account in accounts)))
 
 
 def list_missed_corruptions(operations, state, pages):

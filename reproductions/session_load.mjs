@@ -114,15 +114,16 @@ async function followRecord() {
   let cursor;
   while (!isEnding) {
     const [follower, controller] = [new Client(config, { operatorCredential }), new AbortController()];
+    const filter = { 2: { wholeTransactions: Math.random() < 0.5 }, 3: { timelines: settings.followed_timelines, classes: ["Account"] } }[settings.follower];
     const timer = setInterval(() => isEnding && controller.abort(), 100);
     try {
-      for await (const batch of follower.followRecord({ cursor, signal: controller.signal, includeEmptyBatches: true })) {
+      for await (const batch of follower.followRecord({ cursor, signal: controller.signal, includeEmptyBatches: true, ...filter })) {
         cursor = JSON.parse(JSON.stringify(batch.cursor));
         writeLine({ complete_until: batch.completeUntil, turns: batch.turns.map((turn) => [
           turn.timeline, turn.index, turn.transaction, turn.time, turn.error, turn.participants ?? null, turn.method, turn.arguments?.[0] ?? null,
           turn.changes.filter((change) => change.field === "log" && "key" in change).map((change) => [change.object, change.key, change.value]),
           turn.changes.filter((change) => change.field === "total").map((change) => [change.object, change.delta ?? null, change.value])]) });
-        if (Math.random() < 0.03) break;
+        if (Math.random() < (settings.follower === 2 ? 0.3 : 0.03)) break;
       }
     } catch (error) {
       if (!isEnding) writeLine({ error: [error.code ?? error.name, error.message.slice(0, 300)] });

@@ -4,6 +4,7 @@
 Most calls have numbered ids and return `undefined`. A second client repeats some, or asks for their outcomes.
 --upgrade BINARY starts on release 0.5.0, and kills all its nodes under load and during a backfill. --mixed-seconds first replaces them one by one.
 --write-delay-us makes a kill lose the last writes. --corrupt 1 also tests the checker. VATLINE_CLIENT_MODULE can name the client of 0.5.0.
+--follower 2 alternates between whole transactions and single turns, and 3 follows half of the vats.
 """
 import argparse
 import asyncio
@@ -24,12 +25,12 @@ from time import monotonic
 
 import harness
 from harness import BINARY, WORK_DIRECTORY, restore_cluster, run_script, run_shell
-from session_checker import INFINITY, Findings, add_selected_items, check_copy, check_history, check_pages, list_missed_corruptions
+from session_checker import INFINITY, Findings, add_selected_items, check_copy, check_followed_writes, check_history, check_pages, list_missed_corruptions
 
 parser = argparse.ArgumentParser(description=__doc__)
 for name, default in dict(nodes=5, vats=12, accounts=16, workers=200, seconds=40, seed=1, hot=0.3, hot_count=2, multi=0.4, queries=0.25, selections=0.05, large=0.0005, interval=2.5,
                           shards="1,2,3", memory_mib=2048, configuration="", upgrade="", mixed_seconds=0.0, write_delay_us=0, read_delay_us=0, archive=0, follower=1, corrupt=0, restores=1,
-                          faults="kill,kill,kill_majority,kill_all,pause,pause,isolate,isolate,split,output,input,cut_link,loss,terminate,empty_disk,full_disk",
+                          faults="kill,kill,kill_majority,kill_all,pause,pause,isolate,isolate,split,output,input,cut_link,loss,terminate,empty_disk,full_disk,low_disks",
                           operations="move,move,deploy,backup").items():
     parser.add_argument("--" + name.replace("_", "-"), type=type(default), default=default)
 OPTIONS = parser.parse_args()
@@ -104,6 +105,8 @@ class Run:
             cluster.set_drop_rules(self.rules)
             self.counts[kind] += "packets 0 " not in subprocess.check_output(f"nft list counter bridge faults {counter}".split(), text=True)
             return
+        if kind == "low_disks":
+            return await self.reduce_disks(random.choice([majority, cluster.node_ids]))
         node_ids = set({"kill_majority": majority, "kill_all": cluster.node_ids}.get(kind, [node])) - self.down_ids
         if not node_ids or kind == "empty_disk" and self.is_replacing_disk:
             return
@@ -128,8 +131,6 @@ class Run:
         if kind == "full_disk":
             run_shell(f"mount -o remount,size=4g {directory}")
             await asyncio.sleep(0.5)
-            if cluster.processes[node].poll():
-                cluster.processes[node].returncode = 0
         for node_id in node_ids:
             cluster.resume_node(node_id)
             if kind == "terminate" or node_id not in cluster.list_running_ids():
@@ -138,6 +139,20 @@ class Run:
         if kind == "empty_disk":
             await asyncio.sleep(5)
             self.is_replacing_disk = not await cluster.wait_until_healthy(10)
+
+    async def reduce_disks(self, node_ids):
+        """Leaves each node a few MiB for 6 s. It counts if a node reports the pressure `full` or `exhausted`."""
+        directories = [self.cluster.get_node_directory(node_id) / "data" for node_id in node_ids]
+        for directory in directories:
+            run_shell(f"mount -o remount,size={shutil.disk_usage(directory).used + (random.choice([6, 12, 24, 48]) << 20)} {directory}")
+        await asyncio.sleep(6)
+        output = (await self.cluster.run_command("status", requires_success=False))[1]
+        self.counts["low_disks"] += bool(re.search(r'"pressure": ?"(full|exhausted)"', output))
+        for directory in directories:
+            run_shell(f"mount -o remount,size=4g {directory}")
+        await asyncio.sleep(0.5)
+        for node_id in set(node_ids) - self.down_ids - set(self.cluster.list_running_ids()):
+            self.restart_node(node_id)
 
     async def inject_faults(self, deadline):
         tasks = []
@@ -192,7 +207,7 @@ async def check_product():
     await cluster.run_command("cluster", "init", "--hosts", ",".join(map(cluster.get_address, range(1, OPTIONS.nodes + 1))))
     for directory in map(cluster.get_node_directory, range(1, OPTIONS.nodes + 1)):
         (directory / "node.toml").write_text(f"memory_limit_bytes = {OPTIONS.memory_mib << 20}\n" + (directory / "node.toml").read_text())
-        if "full_disk" in OPTIONS.faults:
+        if "full_disk" in OPTIONS.faults or "low_disks" in OPTIONS.faults:
             run_shell(f"mkdir -p {directory}/data && mount -t tmpfs -o size=4g,mode=700 data {directory}/data")
     archive_section = f'\n[archive]\nlocation = "{ARCHIVE_DIRECTORY}"\nupload_interval = "1s"\n' * OPTIONS.archive
     await cluster.start_nodes(OPTIONS.nodes, OPTIONS.configuration.replace(";", "\n") + archive_section)
@@ -206,6 +221,7 @@ async def check_product():
         await cluster.fetch_result({"$ref": token}, "setItems", [{"$ref": item} for item in run.tokens[-48:]])
     run.locations = [await cluster.locate_object(target) for target in firsts[:24] + [0]]
     run.locations += run.locations[-1:] * (OPTIONS.vats - len(run.locations))
+    OPTIONS.followed_timelines = [location["timeline"] for location in run.locations[:OPTIONS.vats // 2]]
     load = await run.start_client("load", cluster)
     await asyncio.sleep(3)
     if OPTIONS.archive:
@@ -236,7 +252,11 @@ async def check_product():
     state = await run.dump_state(cluster)
     add_selected_items(operations, state)
     serials = await asyncio.to_thread(check_history, operations, state, run.findings)
+    await asyncio.sleep(3)
     pages = await run.stop_client("follow", follower) if follower else []
+    if OPTIONS.follower > 1:
+        check_followed_writes([account for account in state if OPTIONS.follower == 2 or account["index"] % OPTIONS.vats < OPTIONS.vats // 2], pages, OPTIONS.follower == 3, run.findings)
+        pages = []
     transactions = check_pages(operations, state, pages, run.findings)
     attempts = collections.Counter(f"{attempt[0]}/{attempt[3]}" for operation in operations.values() for attempt in operation["attempts"])
     print(f"operation_count={len(operations)} write_count={len(serials)} followed_write_count={len(transactions.keys() & serials.keys())}", dict(sorted(attempts.items())))
@@ -247,7 +267,8 @@ async def check_product():
     await asyncio.sleep(4 * OPTIONS.archive)
     cluster.stop_nodes()
     for crash in cluster.crashes:
-        run.findings.add_finding("crash", crash)
+        if crash[1] != 1 or not any(line.startswith(f"node {crash[0]}: error: stopped after a disk error") for line in cluster.list_log_errors()):
+            run.findings.add_finding("crash", crash)
     for path, backup_start_time, backup_end_time in random.sample(run.backups, min(OPTIONS.restores, len(run.backups))):
         await run.check_restore(operations, state, path, (), backup_start_time, backup_end_time)
     if OPTIONS.archive and run.backups:
@@ -267,7 +288,7 @@ async def check_product():
 
 
 if __name__ == "__main__":
-    # The file systems of full_disk are mounted in a private mount namespace.
+    # The file systems of full_disk and low_disks are mounted in a private mount namespace.
     if os.environ.get("VATLINE_MOUNT_OWNER") != str(os.getpid()):
         os.execvpe("unshare", ["unshare", "-m", sys.executable, "-B", *sys.argv], os.environ | {"VATLINE_MOUNT_OWNER": str(os.getpid())})
     run_script(check_product)
