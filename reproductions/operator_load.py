@@ -183,7 +183,7 @@ class OperatorLoad(Load):
             problems.append("the follower reaches no end")
         cluster_id = tomllib.loads((cluster.directory / "founding.toml").read_text())["cluster_id"]
         for timeline in self.timelines:
-            expected = sorted(self.followed[timeline])
+            expected = self.followed[timeline]
             for extra in ([], ["--archive", f"{STORAGE}/archive/{cluster_id}"])[:2 - OPTIONS.no_archive]:
                 exit_code, output, errors = await cluster.run_command("timeline", "turns", timeline, "--from", expected[0][0], *extra, requires_success=False)
                 actual = [(turn["index"], turn["digest"]) for turn in map(json.loads, filter(lambda line: '"digest"' in line, output.splitlines()))]

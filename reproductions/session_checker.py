@@ -180,53 +180,48 @@ def check_copy(operations, state, copied_state, required_time, excluded_time, is
 
 
 def check_pages(operations, state, pages, findings):
-    """Returns the transaction of each tag that the follower got."""
-    transactions, positions, last_serials, complete_until = {}, set(), collections.Counter(), ""
-    totals, logs = collections.Counter(), {(serial, tag) for account in state for serial, tag in account["log"]}
+    """Returns the transaction of each tag that the follower got. The client of release 0.5.0 has no `complete_until`, and gets single turns."""
+    transactions, complete_until = {}, ""
+    last_indexes, last_serials, totals = collections.Counter(), collections.Counter(), collections.Counter()
+    logs = {(serial, tag) for account in state for serial, tag in account["log"]}
     stored_traces = {tag: trace for account in state for tag, trace in account["traces"]}
     for page in pages:
         if "error" in page:
             if page["error"][0] not in ("timeline_unavailable", "overloaded", "timeout"):
                 findings.add_finding("follower error", page)
             continue
-        if "complete_until" not in page:
-            # The client of release 0.5.0 gets single turns, in the order of their indexes.
-            for turn in page["turns"]:
-                if (turn[0], turn[1]) in positions or turn[1] > 1 and (turn[0], turn[1] - 1) not in positions:
-                    findings.add_finding("turn is repeated or out of order", turn)
-                positions.add((turn[0], turn[1]))
-                transactions |= {turn[7]: turn[2]} if turn[6] in ("runCall", "markGroup") and not turn[4] else {}
-            continue
-        for transaction, turns in itertools.groupby(page["turns"], lambda turn: turn[2]):
-            turns = list(turns)
-            _, _, _, time, error, participants, method, tag, _, _ = turns[0]
+        parts = collections.defaultdict(list)
+        for turn in page["turns"]:
+            timeline, index, transaction, _, error, _, method, tag, writes, additions = turn
+            parts[transaction].append(turn)
+            if index != last_indexes[timeline] + 1:
+                findings.add_finding("turn is repeated, omitted or out of order", (turn, last_indexes[timeline]))
+            last_indexes[timeline] = index
+            for object_id, delta, total in additions:
+                if delta is not None and totals[object_id] + delta != total:
+                    findings.add_finding("total of a counter differs from the order of the pages", (turn, totals[object_id]))
+                totals[object_id] = total
+            for object_id, serial, value in writes:
+                if serial != last_serials[object_id] + 1 or (serial, value) not in logs:
+                    findings.add_finding("record omits, reorders or invents a write", (turn, last_serials[object_id]))
+                last_serials[object_id] = serial
+            if method in ("runCall", "markGroup") and not error and isinstance(tag, int):
+                if transactions.setdefault(tag, transaction) != transaction or False in map(get_verdict, operations[tag]["attempts"]):
+                    findings.add_finding("record has a second or aborted call", (turn, operations[tag]))
+        for turns in parts.values() if "complete_until" in page else ():
+            _, _, _, time, error, participants, method, tag, _, _ = next((turn for turn in turns if turn[5]), turns[0])
             if sorted(turn[0] for turn in turns) != sorted(participants or ()):
                 findings.add_finding("page has part of a transaction", turns)
             if time < complete_until:
                 findings.add_finding("transaction before complete_until", (complete_until, turns))
-            if method in ("runCall", "markGroup") and not error and isinstance(tag, int):
-                if transactions.setdefault(tag, transaction) != transaction or False in map(get_verdict, operations[tag]["attempts"]):
-                    findings.add_finding("record has a second or aborted call", (turns, operations[tag]))
-                operation = operations[tag]
-                trace = stored_traces.get(tag) or next((attempt[4] for attempt in operation["attempts"] if attempt[3] == "ok" and isinstance(attempt[4], list)), ())
-                for index, serial in zip(operation.get("read", ()), trace[len(operation.get("written", ())):]):
-                    if serial and state[index]["log"][serial - 1][1] not in transactions:
-                        findings.add_finding("transaction precedes a write that it has read", (turns, operation, index, serial))
             if method == "receiveTag" and tag not in transactions:
                 findings.add_finding("message precedes its sender", turns)
-            for turn in turns:
-                if (turn[0], turn[1]) in positions:
-                    findings.add_finding("turn is repeated", turn)
-                positions.add((turn[0], turn[1]))
-                for object_id, delta, total in turn[9]:
-                    if delta is not None and totals[object_id] + delta != total:
-                        findings.add_finding("total of a counter differs from the order of the pages", (turn, totals[object_id]))
-                    totals[object_id] = total
-                for object_id, serial, value in turn[8]:
-                    if serial != last_serials[object_id] + 1 or (serial, value) not in logs:
-                        findings.add_finding("record omits, reorders or invents a write", (turn, last_serials[object_id]))
-                    last_serials[object_id] = serial
-        complete_until = max(complete_until, page["complete_until"] or "")
+            if method == "runCall" and not error and (operation := operations.get(tag)):
+                trace = stored_traces.get(tag) or next((attempt[4] for attempt in operation["attempts"] if attempt[3] == "ok" and isinstance(attempt[4], list)), ())
+                for index, serial in zip(operation["read"], trace[len(operation["written"]):]):
+                    if serial and state[index]["log"][serial - 1][1] not in transactions:
+                        findings.add_finding("transaction precedes a write that it has read", (turns, operation, index, serial))
+        complete_until = max(complete_until, page.get("complete_until") or "")
     return transactions
 
 

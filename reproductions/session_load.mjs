@@ -114,7 +114,7 @@ async function followRecord() {
   let cursor;
   while (!isEnding) {
     const [follower, controller] = [new Client(config, { operatorCredential }), new AbortController()];
-    const filter = { 2: { wholeTransactions: Math.random() < 0.5 }, 3: { timelines: settings.followed_timelines, classes: ["Account"] } }[settings.follower];
+    const filter = { 2: drawElement([{}, { wholeTransactions: false }, { indexOrder: false }]), 3: { timelines: settings.followed_timelines, classes: ["Account"] } }[settings.follower];
     const timer = setInterval(() => isEnding && controller.abort(), 100);
     try {
       for await (const batch of follower.followRecord({ cursor, signal: controller.signal, includeEmptyBatches: true, ...filter })) {

@@ -4,7 +4,7 @@
 Most calls have numbered ids and return `undefined`. A second client repeats some, or asks for their outcomes.
 --upgrade BINARY starts on release 0.5.0, and kills all its nodes under load and during a backfill. --mixed-seconds first replaces them one by one.
 --write-delay-us makes a kill lose the last writes. --corrupt 1 also tests the checker. VATLINE_CLIENT_MODULE can name the client of 0.5.0.
---follower 2 alternates between whole transactions and single turns, and 3 follows half of the vats.
+--follower 2 alternates between the three kinds of pages, and 3 follows half of the vats.
 """
 import argparse
 import asyncio
@@ -258,6 +258,8 @@ async def check_product():
         check_followed_writes([account for account in state if OPTIONS.follower == 2 or account["index"] % OPTIONS.vats < OPTIONS.vats // 2], pages, OPTIONS.follower == 3, run.findings)
         pages = []
     transactions = check_pages(operations, state, pages, run.findings)
+    if OPTIONS.follower == 1 and (missing_count := len(serials.keys() - transactions.keys())):
+        print(f"the follower is still behind by write_count={missing_count}")
     attempts = collections.Counter(f"{attempt[0]}/{attempt[3]}" for operation in operations.values() for attempt in operation["attempts"])
     print(f"operation_count={len(operations)} write_count={len(serials)} followed_write_count={len(transactions.keys() & serials.keys())}", dict(sorted(attempts.items())))
     seconds = collections.Counter(int(attempt[2] - start_time) for operation in operations.values() for attempt in operation["attempts"] if attempt[3] == "ok")
