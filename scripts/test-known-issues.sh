@@ -1,5 +1,6 @@
 #!/usr/bin/env bash
 # Runs the script of each open bug, and expects it to fail. It needs root and Debian, for namespaces and packages.
+# It builds the binary unless VATLINE_BINARY names one.
 set -euo pipefail
 cd "$(dirname "$0")/.."
 
@@ -11,7 +12,9 @@ if ! dpkg -s "${packages[@]}" >/dev/null 2>&1; then
 fi
 
 npm run build
-cargo build --workspace --locked --bin vatline --bin vatline-faults
-export VATLINE_BINARY=$target_directory/debug/vatline
+if [[ -z ${VATLINE_BINARY:-} ]]; then
+  cargo build --workspace --locked --bin vatline
+  export VATLINE_BINARY=$target_directory/debug/vatline
+fi
 python3 -B reproductions/harness_cuts_links.py
 reproductions/run --known-issues --timeout 240 --jobs $((($(nproc) + 1) / 2))

@@ -178,6 +178,7 @@
 
 - [Review of the changed and new tests, from 03984144 to 95a314f0](testing/changed-tests-since-03984144.md)
 - [Tests that changed with the fixes since 08092b6](testing/changed-tests.md)
+- [Independent check of the changes after 0.5.0](testing/check-of-the-first-speed-work.md)
 - [The 51 kinds of defects of 0.4.0](testing/defects-of-0-4-0.md)
 - [Review against the dependencies](testing/dependency-review.md)
 - [Independent test of dry runs, backfills, hotfixes and reverts](testing/deploy-testing.md)

@@ -17,3 +17,6 @@ and the 1,748 of 1,907 that each took under 10 s took 1,440 s.
 
 The scripts of fixed bugs are deleted. Two remain, because no test covers their behavior: the bytes of a sequencer's upgrades, and `accept-rollback` with very many idle vats.
 The third such behavior, the time of a large transaction's entry, belongs to the conversion of wall times that cuts replace.
+
+**A mistake of the parallel steps.** The script of the known issues built the binary again, with the features of a build without tests, and Cargo then replaced the file under the running tests.
+One test failed with "cannot start node 1: No such file or directory" when a further build restored it. That step now uses the binary of the tests.
