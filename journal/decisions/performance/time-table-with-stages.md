@@ -61,3 +61,46 @@ No call was unanswered or `timeline_unavailable`. The slowest calls waited 1.85 
 | Unanswered | 0 | 4,503 | 44,740 |
 
 So the ceiling has moved on 12 machines and remains on 36, where the hot shard saturates at a lower rate.
+
+## With the shorter commit path, on noisy machines
+
+**Questions.** Does the whole change hold at `--scale 10`, over several checkpoints? After that run: is its collapse a regression?
+
+f54a9314, without LTO or a profile, on a new cluster of 12 machines with 5 shards, at 200,000/s. Four of its machines lost 18 to 31% of their time to steal over 20 minutes, and the worst up to 59% in a run.
+So these limits are two to three times those above, and the latencies cannot be compared with them. No run had a violation.
+
+| | `--scale 1`, 20 s | The same again | `--scale 10`, 120 s | 0.5.0 at `--scale 10`, afterwards |
+|---|---|---|---|---|
+| **Purchase p50 / p99, ms** | **62 / 278** | **114 / 573** | **108 / 943** | 220 / none |
+| Its limit | 30 / 66 | 44 / 92 | 40 / 85 | |
+| Ratio | 2.1 / 4.2 | 2.6 / 6.2 | 2.7 / 11 | |
+| One-timeline call | 19 / 111 | 23 / 205 | 28 / none | 38 / 751 |
+| Query | 48 / 273 | 90 / 577 | 79 / 689 | 118 / 903 |
+| Hot purchases per second | 4,663 | 4,706 | 4,686 | 3,971 |
+| **Unanswered requests** | 0 | 0 | **338,946** | 114,118 |
+| Elections | 668 | 2,085 | 51,709 | 51,611 |
+| CPU µs per transaction | 153 | 144 | 174 | 202 |
+
+The first run in detail, in ms:
+
+| | To and from the client | Own code | Fetch | Locks and queue | Votes | Decision |
+|---|---|---|---|---|---|---|
+| Median purchase | 9.4 | 0.1 | 5.1 | 0.2 | 20 | 28 |
+| Slowest 1% | 23 | 0.2 | 45 | 67 | 158 | 110 |
+
+| Share of a machine | User | Kernel | Idle with a disk request | Idle | Steal |
+|---|---|---|---|---|---|
+| Median; highest | 28%; 33% | 30%; 34% | 10%; 12% | 23%; 28% | 8%; 59% |
+
+- A hop took 7.5 ms, of which 4.5 in transit, and a sync 4.9. The client's queue fell to 0.8 ms. **The machines mostly wait,** and the last purchases waited for the votes and acceptances of others.
+- **The collapse at `--scale 10` is open.** Requests went unanswered in the first 45 s of the measurement, and from 75 s on the purchase p99 was 250 to 430 ms. From the load to the verification, shards became degraded 41 times,
+  on five machines, and each such verdict moves up to 2,000 leaderships. One dominant vat was isolated on three hosts in turn. That these moves cause the collapse is a guess: no experiment has confirmed it.
+- 0.5.0 collapsed on the same machines too, with slower purchases and a third as many unanswered requests. One run each cannot rank them.
+
+## What stands in the way
+
+| Target | Measured | Obstacle |
+|---|---|---|
+| A purchase within twice the limit | 2.1 to 3.3 times at the median, and 3.6 to 11 at the p99 | 10 trips against 8, and 12 for a hot purchase. Each waits for the slowest participant twice, and the limit takes no account of a machine that stays slow |
+| 14,400 hot purchases/s | 4,400 to 9,500 | The sequencer [executes each whole purchase](../streams/hot-shard-on-36-machines.md) |
+| No collapse | See above | Degraded shards at `--scale 10`, and a saturated sequencer |
