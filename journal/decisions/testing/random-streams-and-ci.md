@@ -20,3 +20,9 @@ The third such behavior, the time of a large transaction's entry, belongs to the
 
 **A mistake of the parallel steps.** The script of the known issues built the binary again, with the features of a build without tests, and Cargo then replaced the file under the running tests.
 One test failed with "cannot start node 1: No such file or directory" when a further build restored it. That step now uses the binary of the tests.
+
+## Checks after the first speed work
+
+- 20,000 fresh seeds passed at 8e9c9d4c, and so did 1,500 with shards, 1,500 with live queries, 500 with domains, 500 with two old copies and 300 with migrations. `--effects` was not run.
+- The 13 new tests of real processes, and two changed ones, passed 20 of 20 times beside CI and those seeds.
+- The mutation `attachment-before-follower-sync` survived 10,000 seeds. It had been tried only together with four others. It now has a scenario, in which a call takes 10 ms with it and at least 100 without.

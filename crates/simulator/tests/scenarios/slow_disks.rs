@@ -247,3 +247,25 @@ fn known_issue_failover_on_slow_disks_takes_over_20_s() -> TestResult {
     assert!(failover_time > Duration::from_secs(20), "failover_time={failover_time:?}, so this is no known issue");
     Ok(())
 }
+
+/// The leader's own sync is quick, so only a follower that sends a vote or an acceptance before its sync could make the call quick.
+#[test]
+fn call_waits_for_the_syncs_of_a_follower_that_sends_its_replies() -> TestResult {
+    let (mut simulation, sync_delay) = (start_cluster()?, Duration::from_millis(50));
+    let root_replicas = simulation.clients.placement[A.0 as usize].clone();
+    let replicas = Vec::from_iter(simulation.cluster.list_nodes().filter(|node| !root_replicas.contains(node)).take(3));
+    simulation.move_timeline(B, &replicas)?;
+    simulation.run_for(Duration::from_secs(5))?;
+    let (_, task) = simulation.submit_call(A, vec![append(A, 0), append(B, 0)]);
+    expect_commit(&mut simulation, task)?;
+    let leader = simulation.find_leader(B)?;
+    for &node in replicas.iter().filter(|&&node| node != leader) {
+        simulation.cluster.get_machine(node).sync_delay = sync_delay;
+    }
+    let started_at = simulation.time();
+    let (_, task) = simulation.submit_call(A, vec![append(A, 1), append(B, 1)]);
+    expect_commit(&mut simulation, task)?;
+    let latency = simulation.time() - started_at;
+    assert!(latency >= 2 * sync_delay, "latency={latency:?}");
+    simulation.verify()
+}
