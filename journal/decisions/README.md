@@ -106,6 +106,7 @@
 - [What the fixes since 0.2.0 cost](performance/cost-of-fixes.md)
 - [CPU per transaction](performance/efficiency.md)
 - [Three shortcuts of the executor](performance/executor-shortcuts.md)
+- [The first speed work against 0.5.0 and PostgreSQL](performance/first-speed-work.md)
 - [What a flat purchase can save](performance/flat-purchase.md)
 - [The hot leader on 600 small machines](performance/large-cluster.md)
 - [200 million turns on one timeline](performance/long-timeline.md)
