@@ -30,7 +30,7 @@ export class Account extends Persistent {
   receiveTag(tag: number) { this.inbox.set(++this.receivedCount, tag); }
 
   /** The trace has the serials of `written` after the call, and then those of `read`. With `selectsItem`, the first serial selects a further account to write. */
-  async runCall(tag: number, ending: string, written: Ref<Account>[], read: Ref<Account>[], receiver: Ref<Account> | null, selectsItem: boolean, padding: string) {
+  async runCall(tag: number, ending: string, written: Ref<Account>[], read: Ref<Account>[], receiver: Ref<Account> | null, selectsItem: boolean, _padding: string) {
     const trace: number[] = [];
     for (const account of written) trace.push(await account.appendTag(tag));
     if (selectsItem) trace.push(await (await written[0]!.selectItem(trace[0]!)).appendTag(tag));

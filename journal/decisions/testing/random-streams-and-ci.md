@@ -26,3 +26,4 @@ One test failed with "cannot start node 1: No such file or directory" when a fur
 - 20,000 fresh seeds passed at 8e9c9d4c, and so did 1,500 with shards, 1,500 with live queries, 500 with domains, 500 with two old copies and 300 with migrations. `--effects` was not run.
 - The 13 new tests of real processes, and two changed ones, passed 20 of 20 times beside CI and those seeds.
 - The mutation `attachment-before-follower-sync` survived 10,000 seeds. It had been tried only together with four others. It now has a scenario, in which a call takes 10 ms with it and at least 100 without.
+- The simulator caught the other 36 mutations, with at most 10,000 seeds or with their scenarios.
